@@ -24,6 +24,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [write-pacing](write-pacing.md) | Packet budgets and compression on virtual networks |
 | [message-versions](message-versions.md) | Optional fields without a longer frame header |
 | [stale-orders-in-the-library](stale-orders-in-the-library.md) | Orders that wait for a login, and mass cancels that do not know the mark |
+| [logins-and-resends](logins-and-resends.md) | Fencing resends and confirming logins per partition, so that gateways store nothing |
 | [event-loop-isolation](event-loop-isolation.md) | Exceptions, name lookups, descriptors, log floods and short timers |
 | [bad-peers](bad-peers.md) | Limits per connection, fuzzing and login storms |
 | [fix-gateway](fix-gateway.md) | Replicated FIX sessions, ClOrdIDs and the choice of library |

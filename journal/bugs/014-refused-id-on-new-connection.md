@@ -1,6 +1,6 @@
 # Bug 14: An ID that a gateway refused is accepted on a new connection
 
-Status: open.
+Status: fixed.
 
 **Found by.** A limit that was documented after a failing run; an independent tester reproduced it.
 
@@ -8,7 +8,7 @@ Status: open.
 
 **Cause.** A gateway's refusal was in no journal.
 
-**Partial fix.** The gateway now follows its refusals with a `MarkInput`, after which a copy gets `BUSY` too. With credit, that is written before the refusal.
+**First fix.** The gateway now follows its refusals with a `MarkInput`, after which a copy gets `BUSY` too. With credit, that is written before the refusal.
 Otherwise it precedes the gateway's next login, also across an outage. That fixes the reported case. A superseded login's mark has no effect, because it
 could refuse the new orders of a standby.
 
@@ -50,10 +50,8 @@ gateway would then forward every session's marks to a partition that already ref
 Two other designs were not built. A login could raise the mark past a range that the previous one had reserved, but a client with its own counter would
 then get `DUPLICATE` for new orders. A login could name the highest ID sent, but a client that knows it can already resend with `queuedUs` 65,534.
 
-**Test.** In `GatewayRefusalTest`, `shouldNotAcceptAnIdThatWasRefusedInAnOutage`, `shouldNotAcceptARateLimitedIdAfterItsGatewayHasCrashed` and
-`shouldNotUseUpTheIdOfAHeldMassCancelForALaterRefusal` pass. So do `shouldNotAcceptARefusedIdOnANewConnection` and the three cases after it.
-`shouldNotAcceptAnIdThatAGatewayRefusedWhileItWasCutOffFromAllNodes` is an expected failure.
+**Fix.** A login names the highest ID that its client has sent, and no order up to it trades afterwards ([logins-and-resends](../logins-and-resends.md)). That replaces the first fix.
 
-**Cost.** A new journal input of 20 bytes, at most one per refusal. In the simulator, a rate-limited order adds 68 bytes to the journal if it
-comes alone, and 1.6 in batches of 50. A cancel of an unknown order, which no rate limit stops, adds 72 and 13.
-While orders are refused in an outage, each gateway rewrites its file up to 20 times a second for each partition that is down, and afterwards journals one mark for each session.
+**Test.** `GatewayRefusalTest`, above all `shouldNotAcceptAnIdThatAGatewayRefusedWhileItWasCutOffFromAllNodes`.
+
+**Cost.** Nine bytes in a login. A login without the field is not protected.

@@ -1,6 +1,6 @@
 # Bug 62: A gateway's BUSY for an order that a later login has filled
 
-Status: open.
+Status: fixed.
 
 **Found by.** An independent tester of the promises.
 
@@ -8,7 +8,7 @@ Status: open.
 
 **Cause.** An ID above the mark at the login proves nothing once a later login exists, and a gateway without a primary cannot hear of one.
 
-**Partial fix.** A gateway that has had no contact with the primary for 330 ms, and does not know the partition to be down, answers
+**First fix.** A gateway that has had no contact with the primary for 330 ms, and does not know the partition to be down, answers
 `UNAVAILABLE`. That fixes the reported case, and bugs 215 and 240. A `BUSY` that is only delayed on the member's connection is now true too,
 because the gateway journals a mark and the copy is refused as well ([bug 14](014-refused-id-on-new-connection.md)).
 
@@ -16,7 +16,8 @@ What remains is a later login that is sequenced before that mark: in about the f
 proof that this excludes a prompt `BUSY`, and the measured attempts. A cut from every node is exactly the proven case.
 The client library is not affected, because it closes a connection before it logs in on the next.
 
-**Test.** In `GatewayRefusalTest`, `shouldAnswerUnavailableWhileCutOffFromALaterLogin` and `shouldNotAcceptACopyOfAnOrderWhoseBusyIsDelayed` pass.
-`shouldNotDeliverABusyAfterACopyOfItsOrderWasAccepted` now also cuts the gateway off, and is an expected failure.
+**Fix.** A login names the highest ID that its client has sent, and no order up to it trades afterwards ([logins-and-resends](../logins-and-resends.md)). That replaces the first fix.
 
-**Cost.** Some refusals in an outage are `UNAVAILABLE` instead of `BUSY`.
+**Test.** `GatewayRefusalTest.shouldNotAcceptACopyOfAnOrderWhoseBusyIsDelayedAtAGatewayThatIsCutOff`.
+
+**Cost.** None.

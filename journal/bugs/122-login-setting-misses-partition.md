@@ -1,6 +1,6 @@
 # Bug 122: A login's grace period never reaches a partition that was down
 
-Status: open. The setting is no longer lost, but it arrives only with a gateway that has a copy.
+Status: fixed.
 
 **Found by.** An independent tester of the native protocol.
 
@@ -8,7 +8,7 @@ Status: open. The setting is no longer lost, but it arrives only with a gateway 
 
 **Cause.** The gateway dropped an unsent login when its connection closed. Once it kept it, that was only in memory, and only until it was forwarded.
 
-**Partial fix.** The gateway keeps a login until the partition has acknowledged it. Before `LoginAccepted`, it syncs the login to the file `held-logins` for each
+**First fix.** The gateway keeps a login until the partition has acknowledged it. Before `LoginAccepted`, it syncs the login to the file `held-logins` for each
 partition that has not confirmed it. Within 50 ms it also gives a copy to every other gateway, which stores it too. After a restart, any of them
 forwards it with its age, so it cannot fence a later login. A file was chosen over another partition's journal, because no other partition need be up.
 
@@ -24,11 +24,8 @@ A gateway whose disk fails or stalls has its copy only in memory.
 Then A fails, the partition and B return, and another member sends a crossing order through B. The replicas and B have received the same bytes in both runs, and
 have promised to cancel in the second. So they cancel in the first, unless they stop trading until A returns, or ask a partition that was up. None need be up.
 
-**Test.** `HeldLoginFileTest`, and in `GracePeriodTest` `shouldApplyTheSettingOfALoginThatClosedWhileThePartitionWasDown`,
-`shouldApplyTheSettingOfALoginWhoseGatewayFailedWhileThePartitionWasDown` and
-`shouldApplyTheSettingOfALoginAfterAllGatewaysFailedWhileThePartitionWasDown` pass.
-So do `shouldApplyTheSettingOfALoginIfThePartitionReturnsBeforeAnyGateway` and the three cases whose names end in `APrimaryWithoutGateways`.
-`shouldApplyTheSettingOfALoginIfOnlyAGatewayWithoutItsCopyReturns` is an expected failure.
+**Fix.** A login counts only where it was confirmed, and the member is told where that is ([logins-and-resends](../logins-and-resends.md)). That replaces the stored and copied logins.
 
-**Cost.** Such a login waits for two syncs at its gateway, for at most 500 ms. Each gateway journals its copy, and has one more thread.
-While no gateway has reached a new primary, the feeds show orders whose grace period has ended. If that primary fails too, the next one starts the period anew.
+**Test.** `LoginConfirmationTest.shouldApplyAClosedLoginOnlyWhereItWasConfirmed`.
+
+**Cost.** A login that closes during an outage no longer changes that partition's setting.

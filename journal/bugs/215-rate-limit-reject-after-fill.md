@@ -8,8 +8,10 @@ Status: fixed.
 
 **Cause.** As in bug 62.
 
-**Fix.** A cut-off gateway answers `UNAVAILABLE` here too. What remains of bug 62 applies to this refusal as well.
+**First fix.** A cut-off gateway answers `UNAVAILABLE` here too. What remains of bug 62 applies to this refusal as well.
 
-**Test.** `GatewayRefusalTest.shouldAnswerUnavailableWhileCutOffFromALaterLogin`.
+**Fix.** A login names the highest ID that its client has sent, and no order up to it trades afterwards ([logins-and-resends](../logins-and-resends.md)). That replaces the first fix.
+
+**Test.** `GatewayRefusalTest.shouldRefuseTruthfullyWhileCutOffFromALaterLogin`.
 
 **Cost.** None.

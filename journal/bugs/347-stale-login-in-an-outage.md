@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** No partition could reject the stale number. The one that returned ignored the login, and had no connection to tell.
 
-**Fix.** While no primary responds, a gateway rejects a number that a partition has reported as used. For any other, the partition now keeps the grace period of a closed
+**First fix.** While no primary responds, a gateway rejects a number that a partition has reported as used. For any other, the partition now keeps the grace period of a closed
 stale login that is newer than the current one, in its replicated state. That login fences nobody. If the primary finds the current login connected, it
 journals that one again, which discards the stale one. So a standby keeps both its session and its setting.
 
@@ -18,7 +18,8 @@ A login that closes after it was forwarded is forwarded again as closed, and no 
 
 Exchanging login numbers between gateways was not chosen, because a restart of all of them loses the numbers.
 
-**Test.** `StaleLoginTest`, `ClientLoginsTest`, and in `GracePeriodTest` `shouldApplyTheSettingOfARestartedClientWhileAllPartitionsAreDown` and
-`shouldApplyTheSettingOfARestartedClientAtAGatewayThatHasNotServedIt`.
+**Fix.** A login counts only where it was confirmed, and the member is told where that is ([logins-and-resends](../logins-and-resends.md)). That replaces the stored and copied logins.
 
-**Cost.** One more login attempt, or one more journal input. A login that got `LoginAccepted` can set the grace period although a partition rejects it later.
+**Test.** `LoginConfirmationTest.shouldIgnoreTheSettingOfAStaleLoginThatNoPartitionConfirmed`.
+
+**Cost.** None.

@@ -8,8 +8,10 @@ Status: fixed.
 
 **Cause.** The gateway converted the stored time with the event loop's cached time, which preceded the warm-up. The login then seemed older than its predecessor.
 
-**Fix.** It reads the clock.
+**First fix.** It reads the clock.
 
-**Test.** `HeldLoginFileTest.shouldNotAddTheStartUpTimeToTheAgeOfAStoredLogin`.
+**Fix.** A login counts only where it was confirmed, and the member is told where that is ([logins-and-resends](../logins-and-resends.md)). That replaces the stored and copied logins.
+
+**Test.** `LoginConfirmationTest.shouldApplyAClosedLoginOnlyWhereItWasConfirmed`.
 
 **Cost.** None.

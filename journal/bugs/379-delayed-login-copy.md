@@ -8,8 +8,10 @@ Status: fixed.
 
 **Cause.** A gateway dated a peer's copy of a held login from its arrival. The partition then took that login for a newer one with a stale number.
 
-**Fix.** A gateway probes each peer for the offset of its clock, as it does a primary, and says when it sent the copies. A stale login counts as newer only by the earliest time that this allows ([bug 389](389-login-copy-dated-early.md)).
+**First fix.** A gateway probes each peer for the offset of its clock, as it does a primary, and says when it sent the copies. A stale login counts as newer only by the earliest time that this allows ([bug 389](389-login-copy-dated-early.md)).
 
-**Test.** `StaleLoginTest.shouldNotTakeAPeersDelayedCopyForALaterLogin`.
+**Fix.** A login counts only where it was confirmed, and the member is told where that is ([logins-and-resends](../logins-and-resends.md)). That replaces the stored and copied logins.
 
-**Cost.** On a new connection to a peer, the copies wait for four round trips.
+**Test.** `LoginConfirmationTest.shouldNotTakeADelayedEarlierLoginForALaterOne`.
+
+**Cost.** None.

@@ -8,9 +8,11 @@ Status: fixed.
 
 **Cause.** The estimate of a peer's clock is too low by the reply's delay. So the copy seemed older than the other login, and `LoginFilter` discarded it despite its higher number.
 
-**Fix.** A copy has both bounds: `closedAgeMs` gives its latest time, and `ageUncertaintyMs` adds the link's round trip. A higher number is discarded only by the latest time, and a stale
+**First fix.** A copy has both bounds: `closedAgeMs` gives its latest time, and `ageUncertaintyMs` adds the link's round trip. A higher number is discarded only by the latest time, and a stale
 one applies only by the earliest. In between, the numbers decide.
 
-**Test.** `StaleLoginTest.shouldOrderLoginsByNumberWithinTheDelayOfASlowPeerLink` and `ClientLoginsTest.shouldNotKeepACopyThatMayBeOlderThanTheCurrentLogin`.
+**Fix.** A login counts only where it was confirmed, and the member is told where that is ([logins-and-resends](../logins-and-resends.md)). That replaces the stored and copied logins.
 
-**Cost.** Four more bytes in a `LoginInput`.
+**Test.** `LoginConfirmationTest.shouldOrderTheLoginsOfAnOutageOnlyByNumber`.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # Bug 392: over a slow link, an earlier login's copy is dated too late and replaces the last login
 
-Status: open.
+Status: fixed.
 
 **Found by.** An independent tester of the fix of [bug 389](389-login-copy-dated-early.md), which caused it.
 
@@ -11,6 +11,8 @@ partition first, as a copy from a peer that had no copy of the second. The parti
 
 **Attempts.** None. Storing both bounds, and discarding a higher number only by the current login's earliest time, is left to try. The fix of bug 389 stays, since that bug needs fewer faults.
 
-**Test.** `StaleLoginTest.shouldApplyTheHigherNumberAfterACopyFromASlowPeerLink`, an expected failure. With links of 1 ms its assertion holds.
+**Fix.** A login counts only where it was confirmed, and the member is told where that is ([logins-and-resends](../logins-and-resends.md)). That replaces the stored and copied logins.
+
+**Test.** `LoginConfirmationTest.shouldOrderTheLoginsOfAnOutageOnlyByNumber`.
 
 **Cost.** None.

@@ -17,7 +17,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [11](011-fix-mass-cancel-side.md) | fixed | A FIX mass cancel with a Side is refused |
 | [12](012-mass-cancel-after-many-logins.md) | fixed | A mass cancel that is retried after more than 63 logins leaves orders open |
 | [13](013-fix-reset-and-lost-clordids.md) | open | A FIX reset discards answers, and a halted shard forgets ClOrdIDs |
-| [14](014-refused-id-on-new-connection.md) | open | An ID that a gateway refused is accepted on a new connection |
+| [14](014-refused-id-on-new-connection.md) | fixed | An ID that a gateway refused is accepted on a new connection |
 | [15](015-false-figures-of-the-tools.md) | fixed | `wex check` and `summary.json` report delays that did not occur |
 | [16](016-fix-cancel-on-disconnect-late.md) | open | Cancel on disconnect is late while a FIX shard is down |
 | [17](017-failover-after-repeated-silences.md) | fixed | After repeated silences of a relay, subscribers are current only after 2.7 s |
@@ -65,7 +65,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [59](059-order-command-false-refusal.md) | fixed | wex order reports a refusal of a request that took effect |
 | [60](060-partial-cancel-undoes-replace.md) | fixed | A resent partial cancel undoes a later replace |
 | [61](061-partial-cancel-refused.md) | fixed | A partial cancel that was never sent gets DUPLICATE |
-| [62](062-busy-after-fill.md) | open | A gateway's BUSY for an order that a later login has filled |
+| [62](062-busy-after-fill.md) | fixed | A gateway's BUSY for an order that a later login has filled |
 | [63](063-removed-account-drop-copy.md) | fixed | A removed account's fills vanish from the drop copy |
 | [64](064-stale-gateway-ends-session.md) | fixed | A gateway that missed a new day or password ends sessions |
 | [65](065-slow-listener-disconnects.md) | fixed | A slow listener makes the library drop healthy gateways |
@@ -125,7 +125,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [119](119-foreign-publisher-files.md) | fixed | A publisher accepts the files of a copy of the cluster |
 | [120](120-late-stream-skips-fills.md) | fixed | A stream that opens late skips fills |
 | [121](121-empty-positions-skip-day.md) | fixed | Stored positions lose that a day is unread |
-| [122](122-login-setting-misses-partition.md) | open | A login's grace period never reaches a partition that was down |
+| [122](122-login-setting-misses-partition.md) | fixed | A login's grace period never reaches a partition that was down |
 | [123](123-failover-journals-unpublished-session.md) | fixed | A failover journals an unpublished session |
 | [124](124-late-books-in-a-surge.md) | open | Three books were late in a surge without faults |
 | [125](125-fix-logon-wrong-clock.md) | fixed | A Logon with a wrong SendingTime is closed without a message |
@@ -319,7 +319,11 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [389](389-login-copy-dated-early.md) | fixed | Over a slow link, the last login's copy is dated too early and discarded |
 | [390](390-earlier-release-backup.md) | fixed | A backup from before the upgrade hides a loss |
 | [391](391-replay-behind-stalled-read.md) | open | Stalled reads of other sessions withhold reports that are in memory |
-| [392](392-login-copy-dated-late.md) | open | Over a slow link, an earlier login's copy is dated too late and replaces the last login |
+| [392](392-login-copy-dated-late.md) | fixed | Over a slow link, an earlier login's copy is dated too late and replaces the last login |
+| [397](397-resend-trades-late.md) | fixed | The library's resend of an order trades late |
+| [398](398-busy-precedes-its-mark.md) | fixed | A gateway dies between a BUSY and its mark |
+| [399](399-last-login-of-an-outage.md) | fixed | The last login of an outage is discarded |
+| [400](400-connected-login-loses-to-cancel.md) | fixed | A connected member is not told that an earlier setting still holds |
 | [405](405-fix-logout-behind-a-gap.md) | fixed | A FIX Logout behind a gap gets no ResendRequest |
 | [406](406-fix-resent-session-message.md) | fixed | Resent FIX session messages are executed |
 | [412](412-restart-stops-a-healthy-node.md) | fixed | `wex admin restart` stops a node that cannot start again |

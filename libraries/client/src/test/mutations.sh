@@ -1,9 +1,12 @@
 # The bugs that testing/simulator/check-mutations plants in this module, one at a time.
 
 # Sessions and retries
-test=gateway.GatewayRefusalTest#shouldNotResendARepeatOfAnIdWhoseRefusalWasNeverSaved \
-  define_mutation resend-an-id-that-got-busy RetryQueue \
-  '&& repeats.refused' '&& false'
+test=gateway.GatewayRefusalTest#shouldNotTradeTheLibrarysResendOfAnOrderThatDiedWithAPausedGateway \
+  define_mutation log-in-without-the-highest-sent-id SessionConnection \
+  'retryQueue.getHighestSentOrderId()' '0'
+test=gateway.GatewayRefusalTest#shouldNotTradeTheLibrarysResendOfAnOrderThatDiedWithAPausedGateway \
+  define_mutation name-unsent-orders-in-the-login SessionConnection \
+  'retryQueue.getHighestSentOrderId()' 'retryQueue.getHighestOrderId()'
 
 # Client library
 test=gateway.ClientLibraryTest#shouldWithdrawUnsentOrdersThatAreCanceledOrOld \
@@ -22,11 +25,8 @@ test=gateway.ClientLibraryTest#shouldWithdrawUnsentOrdersThatAreCanceledOrOld \
   define_mutation send-the-replace-of-a-canceled-order StaleOrders \
   ': request.firstOrderId();' ': request.orderId();'
 test=gateway.ClientLibraryTest#shouldNotTradeAnOrderThatWasSentToADeadGatewayOnceItIsCanceledOrOld \
-  define_mutation resend-a-stale-order-as-new RetryQueue \
-  'encoder.queuedUs(OrderRequestEncoder.queuedUsMaxValue());' ''
-test=gateway.ClientLibraryTest#shouldNotTradeAnOrderThatWasSentToADeadGatewayOnceItIsCanceledOrOld \
   define_mutation withdraw-an-order-that-was-sent RetryQueue \
-  'isStale && request.requestId() >= firstUnsentRequestId' 'isStale'
+  'Reason.NONE && request.requestId() >= firstUnsentRequestId' 'Reason.NONE'
 test=gateway.ClientLibraryTest#shouldNotTradeARetryOfAnOrderThatItsCancelHasWithdrawn \
   define_mutation cancel-without-the-highest-sent-id RetryQueue \
   'encoder.highestSentOrderId(stored.getHighestOrderId());' ''

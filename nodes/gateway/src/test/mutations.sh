@@ -10,6 +10,20 @@ define_mutation forward-a-retry-of-a-busy-id RequestRouter \
 define_mutation skip-missed-reports ReportStream \
   'reportSequence == nextSequence' 'reportSequence >= nextSequence'
 
+# Logins
+test=gateway.GatewayRefusalTest#shouldNotAcceptARefusedIdOnANewConnection \
+  define_mutation drop-the-highest-sent-id-of-a-login MemberLogin \
+  '.highestSentOrderId(highestSentOrderId)' '.highestSentOrderId(0)'
+test=gateway.LoginConfirmationTest#shouldApplyAClosedLoginOnlyWhereItWasConfirmed \
+  define_mutation list-no-unconfirmed-partition MemberLogin \
+  'index -> !routes[index].isConfirmed()' 'index -> false'
+test=gateway.TakeoverTest#shouldNotEndASuccessorForAClosedLoginThatIsResentToANewPrimary \
+  define_mutation resend-a-closed-login PartitionLogins \
+  'partition.disableForwardedLogin(login.token());' ''
+test=MaintenanceScenarioTest#shouldMoveMembersOffEachDrainedGatewayWithoutLosingAnOrder \
+  define_mutation drain-with-orders-in-flight MemberConnection \
+  '!login.forwardsQueries()' 'true'
+
 # Cancels and limits
 test=gateway.QueueLimitTest#shouldNotLetARefusedOrderTakeEffectAfterItsCancelIsAnswered \
   define_mutation forget-the-ids-of-refused-orders RequestRouter \

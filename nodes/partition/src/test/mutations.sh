@@ -4,6 +4,12 @@
 define_mutation journal-resent-inputs-again Sequencer \
   'linkSequence <= link.linkSequence' 'false' \
   'linkSequence != link.linkSequence + 1' 'false'
+test=gateway.SessionInUseTest#shouldRejectTheLoginWhileAnotherClientIsConnected \
+  define_mutation displace-a-connected-client LoginFilter \
+  'disconnectMonitor.hasOtherClient(login)' 'false'
+test=gateway.SessionInUseTest#shouldWaitUntilANewPrimaryKnowsTheLoginsOfAllGateways \
+  define_mutation displace-a-client-that-a-new-primary-does-not-know LoginFilter \
+  ' && !disconnectMonitor.isAwaitingGateways()' ''
 
 # Overload
 define_mutation sequence-old-orders InputReceiver \

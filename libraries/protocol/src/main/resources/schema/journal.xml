@@ -26,9 +26,9 @@
     <field name="clientId" id="5" type="OptionalInt64" sinceVersion="3" description="As in Login."/>
     <field name="openingLoginNumber" id="6" type="OptionalInt32" sinceVersion="3" description="As in ResumeStream."/>
     <field name="closedAgeMs" id="7" type="OptionalInt32" sinceVersion="3"
-      description="If the login's connection has closed while the gateway held this input: the login's age, at least 1."/>
+      description="Unused. Only journals of version 3 set it."/>
     <field name="ageUncertaintyMs" id="8" type="OptionalInt32" sinceVersion="3"
-      description="How much older than closedAgeMs a copy from another gateway can be."/>
+      description="Unused, like closedAgeMs."/>
     <field name="highestSentOrderId" id="9" type="OptionalInt64" sinceVersion="4" description="As in Login."/>
     <field name="loginFlags" id="10" type="OptionalUint8" sinceVersion="4" description="As in Login."/>
   </sbe:message>
@@ -102,7 +102,7 @@
 
   <sbe:message name="PackedOrdersInput" id="45" description="The payload is OrderInputs; see PackedOrders.java."/>
 
-  <sbe:message name="MarkInput" id="46" sinceVersion="3" description="Uses up the order IDs that a gateway has refused.">
+  <sbe:message name="MarkInput" id="46" sinceVersion="3" description="Only in journals of version 3: IDs that a gateway has refused.">
     <field name="highestOrderId" id="1" type="int64"/>
     <field name="session" id="2" type="int32"/>
     <field name="loginNumber" id="3" type="int32" description="No effect unless it is the current login."/>

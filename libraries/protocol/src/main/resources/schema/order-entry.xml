@@ -153,8 +153,6 @@
 
   <sbe:message name="GatewayOffer" id="19" sinceVersion="3" description="Answers a GatewayQuery, if the answer is yes."/>
 
-  <sbe:message name="HeldLogin" id="20" sinceVersion="3"
-    description="From one gateway to another. The payload is a LoginInput or MarkInput that the sender cannot forward.">
-    <field name="partition" id="1" type="uint16"/>
-  </sbe:message>
+  <sbe:message name="StopSending" id="24" sinceVersion="4"
+    description="From a gateway that is about to disconnect. The member echoes it after its last request."/>
 </sbe:messageSchema>

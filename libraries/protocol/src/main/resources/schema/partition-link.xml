@@ -55,6 +55,9 @@
     <field name="firstLoginNumber" id="8" type="OptionalInt32" sinceVersion="3"
       description="Of the latest logins, the first with their clientId; 0 if they have none."/>
     <field name="clientId" id="9" type="OptionalInt64" sinceVersion="3"/>
+    <field name="highestSequencedOrderId" id="10" type="OptionalInt64" sinceVersion="4"
+      description="No order above this ID has taken effect. highestOrderId also covers the IDs that logins have named."/>
+    <field name="cancelOnDisconnectMs" id="11" type="OptionalInt32" sinceVersion="4" description="Of the current login."/>
   </sbe:message>
 
   <sbe:message name="SubscribeJournal" id="56" description="From a publisher: stream the saved entries from position.">
@@ -129,6 +132,13 @@
     <field name="connected" id="2" type="BooleanType"/>
     <field name="session" id="3" type="OptionalInt32" sinceVersion="3"/>
     <field name="loginNumber" id="4" type="OptionalInt32" sinceVersion="3"/>
+    <field name="clientId" id="5" type="OptionalInt64" sinceVersion="4" description="As in Login."/>
+  </sbe:message>
+
+  <sbe:message name="SessionInUse" id="173" sinceVersion="4"
+    description="From the primary: a login that must not displace another has had no effect.">
+    <field name="loginToken" id="1" type="int64"/>
+    <field name="isCertain" id="2" type="BooleanType" description="False while some gateway has yet to name its logins."/>
   </sbe:message>
 
   <sbe:message name="SeenReport" id="91"

@@ -5,6 +5,7 @@ import com.wakefield.wex.config.MembersFile;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.LoginFlags;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.AuditInputDecoder;
@@ -33,6 +34,8 @@ record ControlInputText(int session, long symbol, String text) {
                 int gracePeriodMs = login.cancelOnDisconnectMs();
                 String option =
                         gracePeriodMs == CancelOnDisconnect.OFF ? "" : " cancel_on_disconnect_ms=" + gracePeriodMs;
+                option += login.highestSentOrderId() == 0 ? "" : " highest_sent_order_id=" + login.highestSentOrderId();
+                option += LoginFlags.keepsCancelOnDisconnect(login.loginFlags()) ? " keeps_cancel_on_disconnect" : "";
                 yield describeSessionInput("login", login.session(), " login_number=" + login.loginNumber() + option);
             }
             case MarkInputDecoder.TEMPLATE_ID -> {

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,7 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
     private final TradingSession session;
     private long lastProgressNs = loop.getNowNs();
     private String disconnectDetail = "";
+    private int gracePeriodMs;
     private long requestId;
     private boolean mayBeResent;
     private boolean hasEffect;
@@ -64,7 +66,12 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
     private @Nullable ReportDecoder refusal;
     private @Nullable String terminationCause;
 
-    ConsoleSession(ClusterConfig config, Account account, Duration timeout, ReportPrinter printer) {
+    ConsoleSession(
+            ClusterConfig config,
+            Account account,
+            UnaryOperator<SessionOptions> loginOptions,
+            Duration timeout,
+            ReportPrinter printer) {
         this.partitionCount = config.getPartitionCount();
         IntStream.range(0, partitionCount).forEach(unconfirmedPartitions::add);
         this.lastEarlierSequences = new long[partitionCount];
@@ -76,13 +83,19 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
                 .toList();
         this.session = new TradingSession(
                 loop,
-                new SessionOptions(gateways, account.credentials(), config.tradingDay(), ReplayStart.LOGIN, List.of()),
+                loginOptions.apply(new SessionOptions(
+                        gateways, account.credentials(), config.tradingDay(), ReplayStart.LOGIN, List.of())),
                 this);
     }
 
     /** Waits until every partition has answered the login with the session's highest order ID. */
     void waitForAllPartitions() {
         waitUntil(unconfirmedPartitions::isEmpty, "no request was sent: not every partition answered the login");
+    }
+
+    /** Returns the longest grace period of cancel on disconnect that a partition has confirmed, or 0. */
+    int getGracePeriodMs() {
+        return gracePeriodMs;
     }
 
     /** Sends a request and waits for its reports. Throws an IllegalStateException if the exchange refuses it. */
@@ -100,6 +113,7 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
     @Override
     public void onStreamOpened(StreamOpenedDecoder stream) {
         replayEndSequences[stream.partition()] = stream.lastReportSequence();
+        gracePeriodMs = Math.max(gracePeriodMs, stream.cancelOnDisconnectMs());
         if (unconfirmedPartitions.remove(stream.partition())) {
             lastEarlierSequences[stream.partition()] = stream.lastReportSequence();
         }
@@ -133,7 +147,9 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
 
     @Override
     public void onTerminate(String cause) {
-        terminationCause = cause;
+        terminationCause = cause.endsWith(TradingSession.SESSION_IN_USE_CAUSE)
+                ? "the session is in use by another program; choose another --session, cancel with 'wex admin kill-switch', or disconnect that program with --take-over"
+                : cause;
     }
 
     @Override
@@ -149,6 +165,8 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
                 "no request was sent: no partition answered the login");
         checkNotTerminated();
         requestId = session.getNextRequestId();
+        mayBeResent = false;
+        refusal = null;
         request.accept(session);
         waitUntil(this::isOutcomeKnown, "the request may still take effect, but got no answer");
         runLoopUntil(() -> loop.getNowNs() - lastProgressNs > LINGER_NS);

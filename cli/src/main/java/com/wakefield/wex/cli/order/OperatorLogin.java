@@ -1,18 +1,24 @@
 package com.wakefield.wex.cli.order;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.wakefield.wex.admin.Replies;
 import com.wakefield.wex.cli.admin.OperatorOption;
 import com.wakefield.wex.client.TradingSession;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.protocol.CancelOnDisconnect;
+import com.wakefield.wex.protocol.LoginFlags;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
@@ -32,6 +38,18 @@ final class OperatorLogin {
     @Mixin
     private OperatorOption operatorOption;
 
+    @Option(
+            names = "--take-over",
+            description = "Disconnects any program that is logged in to the session, instead of failing.")
+    private boolean takesOver;
+
+    @Option(
+            names = "--cancel-on-disconnect-ms",
+            paramLabel = "MS",
+            description =
+                    "Changes the session's grace period; 0 for the member's setting. Default: that of the session's last login.")
+    private @Nullable Integer gracePeriodMs;
+
     /** Sends an order with the session's next ID, which is known once every partition has answered. */
     void sendOrder(ObjLongConsumer<TradingSession> request) {
         ClusterConfig config = sessionOption.loadConfig();
@@ -44,18 +62,16 @@ final class OperatorLogin {
             }
             request.accept(session, session.getHighestOrderId() + 1);
         };
-        // A gateway's BUSY uses up the ID only on that connection, so each attempt logs in again.
-        for (int attempt = 1; attempt <= MAX_ATTEMPT_COUNT; attempt++) {
-            try (ConsoleSession console = connect(config, account, sessionOption.getTimeout())) {
-                console.waitForAllPartitions();
-                if (attempt == MAX_ATTEMPT_COUNT) {
-                    console.sendAndWait(order);
-                } else if (console.trySendAndWait(order)) {
+        try (ConsoleSession console = connect(config, account, sessionOption.getTimeout())) {
+            console.waitForAllPartitions();
+            warnOfCancelOnDisconnect(console);
+            for (int attempt = 1; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+                if (console.trySendAndWait(order)) {
                     return;
-                } else {
-                    spec.commandLine().getErr().println("the exchange answered busy; sending the order again");
                 }
+                spec.commandLine().getErr().println("the exchange answered busy; sending the order again");
             }
+            console.sendAndWait(order);
         }
     }
 
@@ -66,6 +82,7 @@ final class OperatorLogin {
         CompletableFuture<Void> audit = CompletableFuture.runAsync(() -> recordRequest(account));
         try (ConsoleSession console = connect(config, account, sessionOption.getCancelTimeout())) {
             console.sendAndWait(request);
+            warnOfCancelOnDisconnect(console);
         } finally {
             if (audit.handle((result, failure) -> failure != null).join()) {
                 spec.commandLine()
@@ -79,6 +96,15 @@ final class OperatorLogin {
     void requireExplicitSession() {
         if (!sessionOption.isExplicit()) {
             throw new ParameterException(spec.commandLine(), "Missing required option: '--session=SESSION'");
+        }
+    }
+
+    private void warnOfCancelOnDisconnect(ConsoleSession console) {
+        if (console.getGracePeriodMs() != CancelOnDisconnect.OFF) {
+            spec.commandLine()
+                    .getErr()
+                    .println("warning: the session has cancel on disconnect, so its orders are canceled "
+                            + console.getGracePeriodMs() + " ms after this command ends");
         }
     }
 
@@ -99,7 +125,14 @@ final class OperatorLogin {
     }
 
     private ConsoleSession connect(ClusterConfig config, Account account, Duration timeout) {
+        int flags = (takesOver ? LoginFlags.NONE : LoginFlags.REJECT_IF_IN_USE)
+                | (gracePeriodMs == null ? LoginFlags.KEEP_CANCEL_ON_DISCONNECT : LoginFlags.NONE);
         return new ConsoleSession(
-                config, account, timeout, new ReportPrinter(spec.commandLine().getOut()));
+                config,
+                account,
+                options -> options.withLoginFlags(flags)
+                        .withCancelOnDisconnectMs(requireNonNullElse(gracePeriodMs, CancelOnDisconnect.OFF)),
+                timeout,
+                new ReportPrinter(spec.commandLine().getOut()));
     }
 }

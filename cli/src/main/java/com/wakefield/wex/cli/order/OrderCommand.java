@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
         name = "order",
         description = {
             "Trades by hand, and prints the reports.",
-            "A request logs in, which ends the session's other connection, and is audited. New orders get the session's next ID."
+            "A request logs in, unless the session is in use, and is audited. New orders get the session's next ID."
         },
         subcommands = ReportsCommand.class)
 public final class OrderCommand {

@@ -162,7 +162,12 @@ class ConsoleSessionTest {
                 new NodeConfig("replica", NodeKind.REPLICA, endpoint.host(), Map.of(), 0, 0, 1));
         ClusterConfig config =
                 new ClusterConfig(2027_01_08, ClusterSettings.DEFAULTS, nodes, List.of(), List.of(account), "");
-        return new ConsoleSession(config, account, Duration.ofSeconds(60), new ReportPrinter(new PrintWriter(output)));
+        return new ConsoleSession(
+                config,
+                account,
+                options -> options,
+                Duration.ofSeconds(60),
+                new ReportPrinter(new PrintWriter(output)));
     }
 
     private void sendReport(Connection connection, ReportType type, long requestId) {

@@ -5,7 +5,6 @@ import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.OrderRequestEncoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
-import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.transport.Connection;
 import java.util.ArrayList;
@@ -17,7 +16,6 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.agrona.collections.Long2ObjectHashMap;
-import org.agrona.collections.LongHashSet;
 
 /** Decides when a request is answered, and what is safe to send after a new login. */
 final class RetryQueue {
@@ -25,11 +23,8 @@ final class RetryQueue {
     private final OrderRequestEncoder encoder = new OrderRequestEncoder();
     private final Long2ObjectHashMap<MassCancel> massCancelsByRequestId = new Long2ObjectHashMap<>();
 
-    // A repeat is a request that the application sent with an order ID that did not increase.
-    private final LongHashSet repeatRequestIds = new LongHashSet();
-    private final Long2ObjectHashMap<Repeats> repeatsByOrderId = new Long2ObjectHashMap<>();
-
     private long highestOrderId;
+    private long highestSentOrderId;
     private long firstUnsentRequestId;
 
     /** The unsent requests before this one are all cancels. */
@@ -45,11 +40,6 @@ final class RetryQueue {
         }
     }
 
-    private static final class Repeats {
-        private int unansweredCount;
-        private boolean refused;
-    }
-
     private static final class MassCancel {
         private final BitSet answeredPartitions = new BitSet();
         private final boolean isForAllPartitions;
@@ -62,7 +52,10 @@ final class RetryQueue {
         }
     }
 
-    RetryQueue(long firstRequestId) {
+    /** {@code highestSentOrderId} is that of the session's earlier processes, or 0. */
+    RetryQueue(long firstRequestId, long highestSentOrderId) {
+        this.highestOrderId = highestSentOrderId;
+        this.highestSentOrderId = highestSentOrderId;
         this.requests = new UnansweredRequests(firstRequestId);
         this.firstUnsentRequestId = firstRequestId;
     }
@@ -73,6 +66,11 @@ final class RetryQueue {
 
     long getNextRequestId() {
         return requests.getNextRequestId();
+    }
+
+    /** Returns the highest ID of an enter or replace that was written to any connection. */
+    long getHighestSentOrderId() {
+        return highestSentOrderId;
     }
 
     long getHighestOrderId() {
@@ -88,12 +86,7 @@ final class RetryQueue {
     StoredRequest add(RequestDecoder request, boolean isNew, long nowNs) {
         long requestId = getNextRequestId();
         if (request.action() != Action.CANCEL) {
-            if (request.orderId() > highestOrderId) {
-                highestOrderId = request.orderId();
-            } else {
-                repeatRequestIds.add(requestId);
-                repeatsByOrderId.computeIfAbsent(request.orderId(), orderId -> new Repeats()).unansweredCount++;
-            }
+            highestOrderId = Math.max(highestOrderId, request.orderId());
         }
         if (request.action() == Action.MASS_CANCEL) {
             massCancelsByRequestId.put(requestId, new MassCancel(Requests.isForAllPartitions(request), isNew));
@@ -108,17 +101,8 @@ final class RetryQueue {
     }
 
     void onAnswer(ReportDecoder answer, int partitionCount) {
-        if (!massCancelsByRequestId.isEmpty() && !isLastAnswer(answer, partitionCount)) {
-            return;
-        }
-        requests.remove(answer.requestId());
-        Repeats repeats = repeatsByOrderId.isEmpty() ? null : repeatsByOrderId.get(answer.orderId());
-        if (repeats != null) {
-            repeats.refused |= answer.reportType() == ReportType.BUSY
-                    || (answer.reportType() == ReportType.REJECTED && answer.reportSequence() == 0);
-            if (repeatRequestIds.remove(answer.requestId()) && --repeats.unansweredCount == 0) {
-                repeatsByOrderId.remove(answer.orderId());
-            }
+        if (massCancelsByRequestId.isEmpty() || isLastAnswer(answer, partitionCount)) {
+            requests.remove(answer.requestId());
         }
     }
 
@@ -145,8 +129,8 @@ final class RetryQueue {
     }
 
     /**
-     * Appends the unanswered requests to {@code connection}, in their original order. Only the exchange knows whether
-     * an earlier copy of a stale order has taken effect, so that one is resent with an age at which it cannot trade.
+     * Appends the unanswered requests to {@code connection}, in their original order. The login has named
+     * {@link #getHighestSentOrderId}, so an order that was sent before only gets its outcome, and cannot trade.
      *
      * @return the orders that were left out, which the caller must answer
      */
@@ -157,15 +141,12 @@ final class RetryQueue {
         List<Withdrawal> withdrawals = new ArrayList<>();
         for (int index = 0; index < unanswered.size(); index++) {
             RequestDecoder request = unanswered.get(index).getRequest();
-            boolean isStale = reasons[index] != Reason.NONE;
-            if (isRefusedRepeat(request) || (isStale && request.requestId() >= firstUnsentRequestId)) {
+            if (reasons[index] != Reason.NONE && request.requestId() >= firstUnsentRequestId) {
                 withdrawals.add(new Withdrawal(request, reasons[index]));
                 continue;
             }
             appendRequest(unanswered.get(index), connection, loginNumber);
-            if (isStale) {
-                encoder.queuedUs(OrderRequestEncoder.queuedUsMaxValue());
-            } else if (isPartialCancel(request)) {
+            if (isPartialCancel(request)) {
                 // Otherwise, repeating a partial cancel would undo a later replace that has already taken effect.
                 encoder.request().orderId(requests.get(request.requestId()).getNextReplaceId());
             }
@@ -180,6 +161,8 @@ final class RetryQueue {
         if (Requests.isCancel(request.action())) {
             // The gateway does not know the orders that were withdrawn, or refused on an earlier connection.
             encoder.highestSentOrderId(stored.getHighestOrderId());
+        } else {
+            highestSentOrderId = Math.max(highestSentOrderId, request.orderId());
         }
         MassCancel massCancel =
                 request.action() == Action.MASS_CANCEL ? massCancelsByRequestId.get(request.requestId()) : null;
@@ -191,11 +174,6 @@ final class RetryQueue {
             // The sign says that the login had this clientId.
             encoder.firstLoginNumber(-massCancel.firstLoginNumber);
         }
-    }
-
-    private boolean isRefusedRepeat(RequestDecoder request) {
-        Repeats repeats = repeatsByOrderId.get(request.orderId());
-        return repeats != null && repeats.refused && !Requests.isCancel(request.action());
     }
 
     /** A mass cancel for all symbols needs an answer from each partition, unless the gateway has rejected it. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.PartitionLists;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Refusal;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
@@ -16,6 +17,8 @@ import com.wakefield.wex.protocol.codec.LoginRejectedDecoder;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.StopSendingDecoder;
+import com.wakefield.wex.protocol.codec.StopSendingEncoder;
 import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
@@ -24,6 +27,8 @@ import com.wakefield.wex.transport.Connector;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Pacing;
 import com.wakefield.wex.transport.Timer;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2IntHashMap;
@@ -46,6 +51,7 @@ final class SessionConnection implements ConnectionHandler {
     private final RetryQueue retryQueue;
     private final StreamPositions positions = new StreamPositions();
     private final Int2IntHashMap openingLoginNumbersByPartition = new Int2IntHashMap(0);
+    private final BitSet unconfirmedPartitions = new BitSet();
     private final ReplayProgress replayProgress = new ReplayProgress();
     private final Refusal refusal = new Refusal();
     private final Timer staleOrderTimer;
@@ -109,6 +115,10 @@ final class SessionConnection implements ConnectionHandler {
         return highestMark;
     }
 
+    List<Integer> getUnconfirmedPartitions() {
+        return unconfirmedPartitions.stream().boxed().toList();
+    }
+
     List<StreamPosition> getStreamPositions() {
         List<StreamPosition> result = positions.toList(options.tradingDay());
         // A drop copy never has all of its streams, because its member can get another session.
@@ -151,6 +161,8 @@ final class SessionConnection implements ConnectionHandler {
                 .loginNumber(++loginNumber)
                 .replayStart(replayStart)
                 .clientId(clientId)
+                .highestSentOrderId(retryQueue.getHighestSentOrderId())
+                .loginFlags((short) options.loginFlags())
                 .cancelOnDisconnectMs(options.cancelOnDisconnectMs());
     }
 
@@ -159,10 +171,13 @@ final class SessionConnection implements ConnectionHandler {
         switch (frame.getType()) {
             case ReportDecoder.TEMPLATE_ID -> onReport(frame.decode(reportDecoder));
             case StreamOpenedDecoder.TEMPLATE_ID -> onStreamOpened(frame.decode(new StreamOpenedDecoder()));
-            case LoginAcceptedDecoder.TEMPLATE_ID ->
-                onLoginAccepted(connection, frame.decode(new LoginAcceptedDecoder()));
+            case LoginAcceptedDecoder.TEMPLATE_ID -> onLoginAccepted(connection, frame);
             case LoginRejectedDecoder.TEMPLATE_ID -> onLoginRejected(frame.decode(new LoginRejectedDecoder()));
             case GatewayQueryDecoder.TEMPLATE_ID -> gatewayFinder.forwardQuery(frame);
+            case StopSendingDecoder.TEMPLATE_ID -> {
+                loggedIn = false;
+                connection.append(new StopSendingEncoder());
+            }
             default -> throw frame.createUnexpectedTypeException();
         }
         if (!caughtUp && loggedIn && replayProgress.isComplete()) {
@@ -218,12 +233,18 @@ final class SessionConnection implements ConnectionHandler {
         }
         positions.set(stream.session(), stream.partition(), stream.nextReportSequence() - 1);
         replayProgress.onStreamOpened(stream);
+        if (loggedIn) {
+            unconfirmedPartitions.clear(stream.partition());
+        }
         openingLoginNumbersByPartition.put(stream.partition(), loginNumber);
         highestMark = Math.max(highestMark, stream.highestOrderId());
         listener.onStreamOpened(stream);
     }
 
-    private void onLoginAccepted(Connection connection, LoginAcceptedDecoder accepted) {
+    private void onLoginAccepted(Connection connection, Frame frame) {
+        LoginAcceptedDecoder accepted = frame.decode(new LoginAcceptedDecoder());
+        unconfirmedPartitions.clear();
+        Arrays.stream(PartitionLists.decode(frame, accepted)).forEach(unconfirmedPartitions::set);
         session = accepted.session();
         partitionCount = accepted.partitionCount();
         loggedIn = true;
@@ -250,6 +271,7 @@ final class SessionConnection implements ConnectionHandler {
                     case WRONG_TRADING_DAY ->
                         "tradingDay is " + options.tradingDay() + ", expected " + rejected.tradingDay();
                     case INVALID_RESUME_POSITION -> "a resume position names a stream or report that does not exist";
+                    case SESSION_IN_USE -> TradingSession.SESSION_IN_USE_CAUSE;
                     default -> "login rejected with reason " + rejected.reasonRaw();
                 });
     }

@@ -6,7 +6,10 @@ import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
 /** Receives the events of a {@link TradingSession} on its event loop. A callback may send requests. */
 @FunctionalInterface
 public interface SessionListener extends ReportListener {
-    /** A login has completed, the first or a later one. Requests can be sent, but reports may still be replayed. */
+    /**
+     * A login has completed, the first or a later one. Requests can be sent, but reports may still be replayed, and
+     * {@link TradingSession#getUnconfirmedPartitions} may not be empty.
+     */
     default void onLogin() {}
 
     /**
@@ -15,7 +18,10 @@ public interface SessionListener extends ReportListener {
      */
     default void onCaughtUp() {}
 
-    /** A stream starts or resumes. Called for each stream after each login, before its reports. */
+    /**
+     * A stream starts or resumes. Called for each stream after each login, before its reports. The partition has then
+     * confirmed the login, and {@code cancelOnDisconnectMs} is the grace period that it applies.
+     */
     default void onStreamOpened(StreamOpenedDecoder stream) {}
 
     /** A connection or a connection attempt failed. The session reconnects by itself. */

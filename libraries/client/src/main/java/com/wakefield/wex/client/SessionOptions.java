@@ -1,6 +1,7 @@
 package com.wakefield.wex.client;
 
 import com.wakefield.wex.protocol.CancelOnDisconnect;
+import com.wakefield.wex.protocol.LoginFlags;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
@@ -16,7 +17,9 @@ import java.util.List;
  *     day are ignored, and this day's reports are delivered from its start
  * @param cancelOnDisconnectMs the exchange cancels the session's orders once it has been disconnected for this long; 0
  *     for the member's setting, which is off by default
- * @param maxOrderAgeMs an enter or replace that has waited this long for a login does not trade
+ * @param maxOrderAgeMs an enter or replace that has waited this long for a login is not sent
+ * @param highestSentOrderId see {@link #withHighestSentOrderId}; 0 by default
+ * @param loginFlags the sum of {@link LoginFlags}; none by default
  */
 public record SessionOptions(
         List<Endpoint> gateways,
@@ -25,7 +28,9 @@ public record SessionOptions(
         ReplayStart replayStart,
         List<StreamPosition> resumePositions,
         int cancelOnDisconnectMs,
-        int maxOrderAgeMs) {
+        int maxOrderAgeMs,
+        long highestSentOrderId,
+        int loginFlags) {
     /** Longer than a move to another gateway takes after a closed connection. */
     public static final int DEFAULT_MAX_ORDER_AGE_MS = 1_000;
 
@@ -33,12 +38,39 @@ public record SessionOptions(
         if (maxOrderAgeMs < 0) {
             throw new IllegalArgumentException("maxOrderAgeMs " + maxOrderAgeMs + " is negative");
         }
+        if (highestSentOrderId < 0) {
+            throw new IllegalArgumentException("highestSentOrderId " + highestSentOrderId + " is negative");
+        }
+        if (!LoginFlags.isValid(loginFlags)) {
+            throw new IllegalArgumentException("loginFlags " + loginFlags + " has undefined bits");
+        }
         gateways = List.copyOf(gateways);
         resumePositions = List.copyOf(resumePositions);
         if (!CancelOnDisconnect.isValidGracePeriod(cancelOnDisconnectMs)) {
             throw new IllegalArgumentException("cancelOnDisconnectMs " + cancelOnDisconnectMs + " must be from 0 to "
                     + CancelOnDisconnect.MAX_GRACE_PERIOD_MS);
         }
+    }
+
+    /** Creates options for a process that continues no other's order IDs, and that displaces any other login. */
+    public SessionOptions(
+            List<Endpoint> gateways,
+            Credentials credentials,
+            int tradingDay,
+            ReplayStart replayStart,
+            List<StreamPosition> resumePositions,
+            int cancelOnDisconnectMs,
+            int maxOrderAgeMs) {
+        this(
+                gateways,
+                credentials,
+                tradingDay,
+                replayStart,
+                resumePositions,
+                cancelOnDisconnectMs,
+                maxOrderAgeMs,
+                0,
+                LoginFlags.NONE);
     }
 
     /** Creates options with {@link #DEFAULT_MAX_ORDER_AGE_MS}. */
@@ -77,11 +109,58 @@ public record SessionOptions(
     /** Returns a copy with cancel on disconnect. A failover from a silent gateway takes 2 s, so allow 5 s or more. */
     public SessionOptions withCancelOnDisconnectMs(int gracePeriodMs) {
         return new SessionOptions(
-                gateways, credentials, tradingDay, replayStart, resumePositions, gracePeriodMs, maxOrderAgeMs);
+                gateways,
+                credentials,
+                tradingDay,
+                replayStart,
+                resumePositions,
+                gracePeriodMs,
+                maxOrderAgeMs,
+                highestSentOrderId,
+                loginFlags);
     }
 
     public SessionOptions withMaxOrderAgeMs(int ageMs) {
         return new SessionOptions(
-                gateways, credentials, tradingDay, replayStart, resumePositions, cancelOnDisconnectMs, ageMs);
+                gateways,
+                credentials,
+                tradingDay,
+                replayStart,
+                resumePositions,
+                cancelOnDisconnectMs,
+                ageMs,
+                highestSentOrderId,
+                loginFlags);
+    }
+
+    /**
+     * Returns a copy for a standby or restarted process. {@code orderId} is the highest ID that the session's earlier
+     * processes may have sent on {@link #tradingDay}, or any upper bound. No enter or replace up to it takes effect for
+     * the first time, so this process can resend theirs to learn the outcome. Its new orders need higher IDs.
+     */
+    public SessionOptions withHighestSentOrderId(long orderId) {
+        return new SessionOptions(
+                gateways,
+                credentials,
+                tradingDay,
+                replayStart,
+                resumePositions,
+                cancelOnDisconnectMs,
+                maxOrderAgeMs,
+                orderId,
+                loginFlags);
+    }
+
+    public SessionOptions withLoginFlags(int flags) {
+        return new SessionOptions(
+                gateways,
+                credentials,
+                tradingDay,
+                replayStart,
+                resumePositions,
+                cancelOnDisconnectMs,
+                maxOrderAgeMs,
+                highestSentOrderId,
+                flags);
     }
 }

@@ -1,5 +1,6 @@
 package com.wakefield.wex.client;
 
+import com.wakefield.wex.protocol.LoginFlags;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.Symbols;
@@ -17,6 +18,9 @@ import org.agrona.concurrent.UnsafeBuffer;
  * A member's session or drop copy. It logs in, reconnects, resumes and resends unanswered requests by itself, and
  * delivers each report once, in the order of its partition. Use it only on the thread of its {@link EventLoop}.
  *
+ * <p>A resent enter or replace never trades. It gets the outcome of its first copy, or {@code BUSY}, {@code DUPLICATE}
+ * or {@code UNAVAILABLE}.
+ *
  * <p>Each sending method returns at once with the request ID that the answer will carry. Requests made while the
  * session is not logged in are sent after the next login, except an enter or replace that has been canceled by then or
  * is older than {@link SessionOptions#maxOrderAgeMs}: it gets {@code UNAVAILABLE}. Order IDs must increase throughout
@@ -25,6 +29,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class TradingSession implements AutoCloseable {
     /** Sending throws {@link IllegalStateException} while this many requests are unanswered. */
     public static final int MAX_UNANSWERED_COUNT = 4_000_000;
+
+    /** How the cause of {@link SessionListener#onTerminate} ends after {@link LoginFlags#REJECT_IF_IN_USE} applied. */
+    public static final String SESSION_IN_USE_CAUSE = "another client is logged in";
 
     private final EventLoop loop;
     private final RetryQueue retryQueue;
@@ -36,7 +43,7 @@ public final class TradingSession implements AutoCloseable {
     public TradingSession(EventLoop loop, SessionOptions options, SessionListener listener) {
         this.loop = loop;
         // Starting from the time keeps request IDs distinct from those in the replayed reports of an earlier process.
-        retryQueue = new RetryQueue(loop.getClock().getWallClockNs());
+        retryQueue = new RetryQueue(loop.getClock().getWallClockNs(), options.highestSentOrderId());
         connection = new SessionConnection(loop, options, listener, retryQueue);
     }
 
@@ -117,7 +124,7 @@ public final class TradingSession implements AutoCloseable {
         return retryQueue.getNextRequestId();
     }
 
-    /** Returns the highest order ID sent by this object or reported by a partition at login. */
+    /** Returns the highest order ID used by this object, given in its options or reported by a partition at login. */
     public long getHighestOrderId() {
         return Math.max(retryQueue.getHighestOrderId(), connection.getHighestMark());
     }
@@ -128,6 +135,15 @@ public final class TradingSession implements AutoCloseable {
 
     public boolean isLoggedIn() {
         return connection.isLoggedIn();
+    }
+
+    /**
+     * Returns, in ascending order, the partitions that have yet to confirm the latest accepted login. In those, older
+     * connections are not fenced, and an earlier login's cancel on disconnect applies. Each confirmation calls
+     * {@link SessionListener#onStreamOpened}.
+     */
+    public List<Integer> getUnconfirmedPartitions() {
+        return connection.getUnconfirmedPartitions();
     }
 
     /** Returns whether {@link SessionListener#onCaughtUp} has been called for the current login. */

@@ -3,6 +3,7 @@ package com.wakefield.wex.matching;
 import com.wakefield.wex.matching.book.Book;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.LoginFlags;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.PartitionRules;
@@ -69,10 +70,13 @@ final class MarketControl {
     private void onLogin(LoginInputDecoder input) {
         Session session = findOrAddSession(input.session());
         if (input.loginNumber() > session.loginNumber) {
+            if (session.loginNumber == 0 || !LoginFlags.keepsCancelOnDisconnect(input.loginFlags())) {
+                state.setGracePeriodMs(session, input.cancelOnDisconnectMs());
+            }
             session.loginNumber = input.loginNumber();
             session.loginToken = input.loginToken();
+            session.refuseOrdersUpTo(input.highestSentOrderId());
             recordLogin(session);
-            state.setGracePeriodMs(session, input.cancelOnDisconnectMs());
         }
     }
 
@@ -206,7 +210,7 @@ final class MarketControl {
     private void onMark(MarkInputDecoder input) {
         Session session = state.findSession(input.session());
         if (session != null && session.isCurrentLogin(input.loginNumber())) {
-            session.highestRefusedOrderId = Math.max(session.highestRefusedOrderId, input.highestOrderId());
+            session.refuseOrdersUpTo(input.highestOrderId());
         }
     }
 

@@ -135,10 +135,15 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
         return getSessionOrDefault(session).loginToken;
     }
 
-    /** Returns the highest order ID that {@code session} has used, also in an order that a gateway refused, or 0. */
+    /** Returns the highest order ID that {@code session} has used or has named in a login, or 0. */
     public long getHighestOrderId(int session) {
         Session found = getSessionOrDefault(session);
         return Math.max(found.highestOrderId, found.highestRefusedOrderId);
+    }
+
+    /** Returns the mark of {@code session}: no order above it has taken effect. */
+    public long getHighestSequencedOrderId(int session) {
+        return getSessionOrDefault(session).highestOrderId;
     }
 
     /** Returns the sequence number of the latest report to {@code session}, or 0. */

@@ -20,7 +20,7 @@ public final class Session {
     public int gracePeriodMs;
     public long highestOrderId;
 
-    /** Of the orders that a gateway has refused. One up to this ID and above the mark gets BUSY. */
+    /** The highest ID that a login has named as sent. An enter or replace up to it and above the mark gets BUSY. */
     public long highestRefusedOrderId;
 
     public long lastReportSequence;
@@ -61,6 +61,10 @@ public final class Session {
 
     void raiseMark(long orderId) {
         highestOrderId = Math.max(highestOrderId, orderId);
+    }
+
+    void refuseOrdersUpTo(long orderId) {
+        highestRefusedOrderId = Math.max(highestRefusedOrderId, orderId);
     }
 
     long skipUnusedSequences(long reportSequence) {

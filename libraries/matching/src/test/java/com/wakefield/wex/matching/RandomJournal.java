@@ -11,6 +11,7 @@ import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.LinkProgressInputEncoder;
+import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.MarkInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderType;
@@ -182,7 +183,13 @@ final class RandomJournal {
             inputs.send(ControlInputs.encodeSessionRules(session, SessionRules.createUnlimited(100 + session)));
         }
         loginNumbers.merge(session, loginNumber, Math::max);
-        inputs.logIn(session, loginNumber);
+        long highestSentOrderId = occursOnceIn(2) ? 0 : orderId + random.nextInt(-2, 10) * orderIdStride;
+        inputs.send(
+                new LoginInputEncoder(),
+                input -> input.session(session)
+                        .loginNumber(loginNumber)
+                        .loginToken(random.nextLong())
+                        .highestSentOrderId(highestSentOrderId));
     }
 
     private void encodeOrderInput(OrderInputEncoder input, Action action) {

@@ -2,6 +2,7 @@ package com.wakefield.wex.matching;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.MarkInputEncoder;
 import org.junit.jupiter.api.Test;
 
@@ -17,6 +18,23 @@ class RefusedOrderIdTest extends EngineFixture {
         sendMark(1, 9);
 
         assertThat(engine.getHighestOrderId(BUYER)).isEqualTo(7);
+    }
+
+    @Test
+    void shouldUseUpTheIdsThatOnlyTheCurrentLoginNames() {
+        enterBuy(3, 100, "10.00");
+
+        logIn(2, 7);
+        logIn(2, 9);
+
+        assertThat(engine.getHighestOrderId(BUYER)).isEqualTo(7);
+        assertThat(engine.getHighestSequencedOrderId(BUYER)).isEqualTo(3);
+    }
+
+    private void logIn(int loginNumber, long highestSentOrderId) {
+        inputs.send(
+                new LoginInputEncoder(),
+                input -> input.session(BUYER).loginNumber(loginNumber).highestSentOrderId(highestSentOrderId));
     }
 
     private void sendMark(int loginNumber, long highestOrderId) {

@@ -109,7 +109,7 @@ final class TestExchange implements AutoCloseable {
         SimulatedProcess process = simulation.startProcess(nodeConfig.host());
         EventLoop loop = process.getLoop();
         ManagedNode node = switch (nodeConfig.kind()) {
-            case GATEWAY -> new GatewayNode(loop, getDisk(nodeConfig), config, nodeConfig);
+            case GATEWAY -> new GatewayNode(loop, config, nodeConfig);
             case FIX_GATEWAY ->
                 new FixGatewayNode(loop, getDisk(nodeConfig), config, nodeConfig, fixLogSizes, maxClOrdIdCount);
             default -> new ReplicaNode(loop, getDisk(nodeConfig), config, nodeConfig, LOG_SIZES, null);

@@ -20,7 +20,6 @@ import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.ConnectionOptions;
-import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.Network;
@@ -32,8 +31,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Terminates members' connections and routes their requests to the partitions. A gateway stores no request or report,
- * so any gateway can resume any session.
+ * Terminates members' connections and routes their requests to the partitions. A gateway stores nothing, so any gateway
+ * can resume any session.
  */
 public final class GatewayNode implements ManagedNode, Acceptor {
     private static final ConnectionOptions MEMBER_OPTIONS = new ConnectionOptions(
@@ -61,24 +60,21 @@ public final class GatewayNode implements ManagedNode, Acceptor {
     private final ClientDrain drain;
     private final FixNodeHandler fixNodeHandler;
 
-    public GatewayNode(EventLoop loop, Disk disk, ClusterConfig config, NodeConfig node) {
+    public GatewayNode(EventLoop loop, ClusterConfig config, NodeConfig node) {
         this(
                 loop,
-                disk,
                 config,
                 node,
                 Math.min(MAX_TOTAL_BUFFERED_BYTES, Runtime.getRuntime().maxMemory() / MEMORY_SHARE_DIVISOR));
     }
 
-    GatewayNode(EventLoop loop, Disk disk, ClusterConfig config, NodeConfig node, long maxTotalBufferedBytes) {
+    GatewayNode(EventLoop loop, ClusterConfig config, NodeConfig node, long maxTotalBufferedBytes) {
         this.loop = loop;
         this.dayCounter = config.day().dayCounter();
         this.directory = new Directory(config);
         HedgeLimiter hedgeLimiter = new HedgeLimiter(config.getPartitionCount());
-        HeldLoginFile heldLoginFile = new HeldLoginFile(loop, disk, config.day());
         this.partitions = IntStream.range(0, config.getPartitionCount())
-                .mapToObj(partition ->
-                        new PartitionClient(loop, config, node, partition, directory, hedgeLimiter, heldLoginFile))
+                .mapToObj(partition -> new PartitionClient(loop, config, node, partition, directory, hedgeLimiter))
                 .toList();
         this.refusalVerifier =
                 new RefusalVerifier(loop, config.revision(), () -> IsolationDetector.isIsolated(partitions));
@@ -160,7 +156,7 @@ public final class GatewayNode implements ManagedNode, Acceptor {
 
     @Override
     public boolean isDrained() {
-        return drain.hasFinished();
+        return drain.hasFinished() && connections.getCount() == 0;
     }
 
     @Override

@@ -8,10 +8,7 @@ import com.wakefield.wex.transport.Timer;
 import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
 
-/**
- * Serves, in round-robin order, the sessions whose inputs wait for one partition, and expires their orders. The marks
- * of refused orders get only the credit that no input needs.
- */
+/** Serves, in round-robin order, the sessions whose inputs wait for one partition, and expires their orders. */
 final class InputScheduler {
     static final int ROUND_ROBIN_QUANTUM = 16;
 
@@ -20,16 +17,13 @@ final class InputScheduler {
     private final QueueDelayController delayController;
     private final BooleanSupplier hasCredit;
     private final ArrayDeque<SessionRoute> waitingRoutes = new ArrayDeque<>();
-    private final ArrayDeque<SessionRoute> routesWithUnsentMark = new ArrayDeque<>();
     private final Timer expiryTimer;
-    private final Timer markTimer;
 
     /** {@code hasCredit} tells whether any session may forward. */
     InputScheduler(EventLoop loop, QueueDelayController delayController, BooleanSupplier hasCredit) {
         this.delayController = delayController;
         this.hasCredit = hasCredit;
         this.expiryTimer = loop.createTimer(this::expireOrders);
-        this.markTimer = loop.createTimer(this::forwardPendingInputs);
     }
 
     /** Serves {@code route} until it holds nothing more. */
@@ -37,24 +31,6 @@ final class InputScheduler {
         waitingRoutes.add(route);
         if (!expiryTimer.isScheduled()) {
             expiryTimer.schedule(EXPIRY_INTERVAL_NS);
-        }
-    }
-
-    /** With credit, the mark leaves in this iteration, and links are written before the members' connections. */
-    void addRouteWithUnsentMark(SessionRoute route) {
-        routesWithUnsentMark.add(route);
-        if (!markTimer.isScheduled()) {
-            markTimer.schedule(0);
-        }
-    }
-
-    /** Requires a primary, but no credit. */
-    void forwardMarks() {
-        for (int remaining = routesWithUnsentMark.size(); remaining > 0; remaining--) {
-            SessionRoute route = routesWithUnsentMark.remove();
-            if (!route.tryForwardMark()) {
-                routesWithUnsentMark.add(route);
-            }
         }
     }
 
@@ -71,9 +47,6 @@ final class InputScheduler {
         }
         if (waitingRoutes.isEmpty()) {
             delayController.onQueueEmpty();
-        }
-        if (!routesWithUnsentMark.isEmpty() && hasCredit.getAsBoolean()) {
-            forwardMarks();
         }
     }
 

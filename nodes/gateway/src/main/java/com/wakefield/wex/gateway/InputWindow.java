@@ -4,10 +4,10 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.protocol.Frame;
-import com.wakefield.wex.protocol.LoginInputs;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.InputTimeEncoder;
+import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.transport.Connection;
@@ -122,6 +122,20 @@ final class InputWindow {
         }
     }
 
+    /** Makes any later resend of the LoginInput with {@code loginToken} an input without effect. */
+    void disableLogin(long loginToken) {
+        for (long sequence = inputs.getHeadSequence(); sequence < inputs.getTailSequence(); sequence++) {
+            Frame input = frame.wrap(inputs.getBuffer(), inputs.getOffset(sequence));
+            if (input.getType() == LoginInputDecoder.TEMPLATE_ID
+                    && input.decode(new LoginInputDecoder()).loginToken() == loginToken) {
+                new LoginInputEncoder()
+                        .wrap(inputs.getBuffer(), input.getOffset() + Frame.HEADER_LENGTH)
+                        .loginNumber(0)
+                        .loginFlags((short) 0);
+            }
+        }
+    }
+
     void acknowledge(long linkSequence) {
         if (linkSequence >= inputs.getTailSequence()) {
             throw new ProtocolException("linkSequence " + linkSequence + " was never sent");
@@ -173,8 +187,6 @@ final class InputWindow {
         Frame input = frame.wrap(buffer, slotOffset);
         if (input.getType() == OrderInputEncoder.TEMPLATE_ID) {
             orderEncoder.wrap(buffer, slotOffset + Frame.HEADER_LENGTH).queuedUs(Requests.toQueuedUs(queuedNs));
-        } else if (input.getType() == LoginInputEncoder.TEMPLATE_ID) {
-            input = LoginInputs.addDelay(input, queuedNs);
         }
         primary.getConnection().appendFrames(input.getBuffer(), input.getOffset(), input.getLength());
     }

@@ -58,7 +58,6 @@ final class IsolationDetector {
             if (!partition.hasResponsivePrimary()) {
                 queryEndNs = nowNs + QUERY_LINGER_NS;
                 checkPartition(partition, nowNs);
-                partition.getHeldMarks().holdMarksInOutage();
             }
         }
         if (nowNs < queryEndNs) {

@@ -70,6 +70,7 @@ final class LoginStreams {
         long lastSeenSequence = getStartSequence(partition, stream);
         long lastReportSequence = status.lastReportSequence();
         long highestOrderId = status.highestOrderId();
+        int gracePeriodMs = status.cancelOnDisconnectMs();
         if (lastSeenSequence > lastReportSequence) {
             return false;
         }
@@ -81,7 +82,8 @@ final class LoginStreams {
                         .partition(partition)
                         .lastReportSequence(lastReportSequence)
                         .nextReportSequence(nextSequence)
-                        .highestOrderId(highestOrderId));
+                        .highestOrderId(highestOrderId)
+                        .cancelOnDisconnectMs(gracePeriodMs));
         // A later recovery may have voided the member's report, and its notice says so.
         if (Recoveries.getRecoveryNumber(lastSeenSequence) == Recoveries.getRecoveryNumber(lastReportSequence)) {
             stream.verifyLastReport(

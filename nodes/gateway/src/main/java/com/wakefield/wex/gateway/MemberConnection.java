@@ -7,6 +7,7 @@ import com.wakefield.wex.admin.DeliveryOperations.StreamEnd;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.LoginFlags;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.EnableGatewayQueriesDecoder;
@@ -23,10 +24,13 @@ import com.wakefield.wex.protocol.codec.LoginRejectedEncoder;
 import com.wakefield.wex.protocol.codec.OrderRequestDecoder;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.ResumeStreamDecoder;
+import com.wakefield.wex.protocol.codec.StopSendingDecoder;
+import com.wakefield.wex.protocol.codec.StopSendingEncoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.LinkProber;
+import com.wakefield.wex.transport.Timer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,6 +45,11 @@ final class MemberConnection implements ConnectionHandler {
     /** With the interval of the check, a silent FIX shard is noticed within 3 s, but not before its own election. */
     private static final long FIX_IDLE_TIMEOUT_NS = MILLISECONDS.toNanos(2_500);
 
+    private static final int STOP_SENDING_VERSION = 4;
+
+    /** Above any member's round trip, and far below the time that a stopping process has for its drain. */
+    private static final long STOP_SENDING_TIMEOUT_NS = MILLISECONDS.toNanos(250);
+
     private final EventLoop loop;
     private final Directory directory;
     private final List<PartitionClient> partitions;
@@ -54,6 +63,7 @@ final class MemberConnection implements ConnectionHandler {
     private final OrderRequestDecoder requestDecoder = new OrderRequestDecoder();
     private final InputTimeDecoder timeDecoder = new InputTimeDecoder();
     private @Nullable MemberLogin login;
+    private @Nullable Timer disconnectTimer;
     private boolean isRefused;
     private boolean isLoginClosed;
     private boolean forwardsQueries;
@@ -171,6 +181,20 @@ final class MemberConnection implements ConnectionHandler {
         }
     }
 
+    /** A resend never trades, so a member that understands StopSending first gets its orders in flight handled. */
+    void disconnectGracefully(String cause) {
+        if (login == null
+                || !login.forwardsQueries()
+                || account.protocol().isFix()
+                || connection.getProtocolVersion() < STOP_SENDING_VERSION) {
+            connection.disconnect(DisconnectReason.CLOSED, cause);
+            return;
+        }
+        connection.append(new StopSendingEncoder());
+        disconnectTimer = loop.createTimer(() -> connection.disconnect(DisconnectReason.CLOSED, cause));
+        disconnectTimer.schedule(STOP_SENDING_TIMEOUT_NS);
+    }
+
     /** Ends the login and closes the connection. */
     void reject(LoginRejectReason reason, int currentLoginNumber) {
         connection
@@ -215,6 +239,8 @@ final class MemberConnection implements ConnectionHandler {
             login.onPartitionMassCancel(frame.decode(new FixPartitionMassCancelDecoder()), connection.getArrivalNs());
         } else if (frame.getType() == EnableGatewayQueriesDecoder.TEMPLATE_ID) {
             forwardsQueries = true;
+        } else if (disconnectTimer != null && frame.getType() == StopSendingDecoder.TEMPLATE_ID) {
+            disconnectTimer.schedule(0);
         } else if (frame.getType() == GatewayQueryDecoder.TEMPLATE_ID) {
             answerGatewayQuery(frame.decode(new GatewayQueryDecoder()).partition());
         } else if (login == null && frame.getType() == LoginDecoder.TEMPLATE_ID) {
@@ -231,6 +257,9 @@ final class MemberConnection implements ConnectionHandler {
         if (reason == DisconnectReason.PROTOCOL_ERROR || reason == DisconnectReason.TIMEOUT) {
             LOG.info("session {} disconnected: {}", account.session(), message);
         }
+        if (disconnectTimer != null) {
+            disconnectTimer.cancel();
+        }
         connections.remove(this);
         closeLogin();
     }
@@ -244,6 +273,9 @@ final class MemberConnection implements ConnectionHandler {
                 : directory.getPolicy(account.member()).resolveGracePeriodMs(requestedMs);
         if (request.loginNumber() < 1) {
             throw new ProtocolException("loginNumber " + request.loginNumber() + " is not positive");
+        }
+        if (!LoginFlags.isValid(request.loginFlags())) {
+            throw new ProtocolException("login has undefined loginFlags " + request.loginFlags());
         }
         if (request.replayStart() != ReplayStart.START_OF_DAY && request.replayStart() != ReplayStart.LOGIN) {
             throw new ProtocolException("login has undefined replayStart " + request.replayStartRaw());

@@ -31,6 +31,7 @@ final class MemberConnections {
     private final MergeBudget mergeBudget = new MergeBudget();
     private final Map<Integer, List<MemberConnection>> connectionsBySession = new HashMap<>();
     private final Set<MemberConnection> connections = new LinkedHashSet<>();
+    private final Set<MemberConnection> undrainedConnections = new LinkedHashSet<>();
     private final Map<Integer, SentReports> closedLoginsBySession = new HashMap<>();
 
     MemberConnections(EventLoop loop, long maxTotalBufferedBytes, RefusalVerifier refusalVerifier) {
@@ -77,11 +78,13 @@ final class MemberConnections {
         }
         accountConnections.add(added);
         connections.add(added);
+        undrainedConnections.add(added);
     }
 
     void remove(MemberConnection connection) {
         getAccountConnections(connection).remove(connection);
         connections.remove(connection);
+        undrainedConnections.remove(connection);
     }
 
     void onLoginClosed(int session, SentReports sent) {
@@ -104,8 +107,10 @@ final class MemberConnections {
     }
 
     void disconnectAll(ClientDrain drain) {
-        drain.disconnectClients(
-                connections, (member, cause) -> member.getConnection().disconnect(DisconnectReason.CLOSED, cause));
+        drain.disconnectClients(undrainedConnections, (member, cause) -> {
+            undrainedConnections.remove(member);
+            member.disconnectGracefully(cause);
+        });
     }
 
     private List<MemberConnection> getAccountConnections(MemberConnection connection) {

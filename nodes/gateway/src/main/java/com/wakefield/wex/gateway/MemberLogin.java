@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.gateway.RequestMeter.LoginMeter;
+import com.wakefield.wex.protocol.PartitionLists;
 import com.wakefield.wex.protocol.codec.FixPartitionMassCancelDecoder;
 import com.wakefield.wex.protocol.codec.GatewayQueryEncoder;
 import com.wakefield.wex.protocol.codec.LoginAcceptedEncoder;
@@ -16,25 +17,26 @@ import com.wakefield.wex.transport.Timer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
 
 /**
  * One login of a session, from its Login message until its connection closes. Once its resume positions have proved
  * valid, the login is journaled in every partition, where it fences the session's older connections and sets its grace
- * period. It is accepted once the partitions that are up have confirmed it, and it is stored for the others.
+ * period. It is accepted once the partitions that are up have confirmed it. The others follow, unless its connection
+ * closes first.
  */
 final class MemberLogin {
     private static final long POLL_INTERVAL_NS = MILLISECONDS.toNanos(10);
 
     /**
-     * A primary that responds but has not answered by now, or a stalled disk, does not delay trading on the other
-     * partitions any longer.
+     * A primary that responds but has not answered by now does not delay trading on the other partitions any longer.
      */
     private static final long PHASE_TIMEOUT_NS = MILLISECONDS.toNanos(500);
 
     private enum Phase {
         CHECKING_POSITIONS,
         AWAITING_CONFIRMATIONS,
-        STORING,
         ACCEPTED
     }
 
@@ -44,6 +46,8 @@ final class MemberLogin {
     private final List<PartitionClient> partitions;
     private final LoginId id;
     private final int gracePeriodMs;
+    private final long highestSentOrderId;
+    private final short flags;
     private final long startNs;
     private final LoginMeter meter;
     private final LoginStreams streams;
@@ -58,7 +62,6 @@ final class MemberLogin {
     private final Timer pollTimer;
     private Phase phase = Phase.CHECKING_POSITIONS;
     private long phaseDeadlineNs;
-    private int pendingWriteCount;
 
     MemberLogin(
             EventLoop loop,
@@ -77,6 +80,8 @@ final class MemberLogin {
         this.id = new LoginId(
                 account.session(), login.loginNumber(), loop.getRandom().nextLong(1, Long.MAX_VALUE), login.clientId());
         this.gracePeriodMs = gracePeriodMs;
+        this.highestSentOrderId = login.highestSentOrderId();
+        this.flags = login.loginFlags();
         this.startNs = loop.getNowNs();
         this.streams = new LoginStreams(loop, member, login.replayStart(), partitions.size());
         this.output = new MemberOutput(loop, member.getConnection(), id.session(), meter, streams::resumeStreams);
@@ -154,22 +159,17 @@ final class MemberLogin {
         member.getMover().removeLogin(this);
         Arrays.stream(routes).forEach(SessionRoute::close);
         for (PartitionClient partition : partitions) {
-            partition.getLogins().setConnected(id, false);
-            if (phase != Phase.ACCEPTED || !isTrading) {
-                partition.getLogins().withdrawInput(id);
-            } else {
-                partition.getLogins().retainInput(id);
-            }
-            partition.getLogins().forwardInputs();
+            partition.getLogins().closeLogin(id, routes[partition.getIndex()].isConfirmed());
         }
         streams.close();
     }
 
     private void addPartition(PartitionClient partition) {
         int index = partition.getIndex();
-        partition.getLogins().setConnected(id, isTrading);
         routes[index] = new SessionRoute(loop, partition, output, id);
-        if (!isTrading) {
+        if (isTrading) {
+            partition.getLogins().addConnectedLogin(id, this::onSessionInUse);
+        } else {
             for (int session : member.getReadableSessions()) {
                 streams.addStream(
                         partition, output, session, (stream, status) -> onCopiedStatus(index, stream, status));
@@ -182,7 +182,6 @@ final class MemberLogin {
 
     // A status with a lower login number comes from a replica that has not applied this login yet.
     private void onOwnStatus(int partition, ReportStream stream, SessionStatusDecoder status) {
-        partitions.get(partition).getLogins().recordLoginNumber(id.session(), status.loginNumber());
         boolean isConfirmed = routes[partition].isConfirmed();
         if (!isConfirmed && resumeChecks[partition].showsTakeover(status, id.clientId())) {
             member.reject(LoginRejectReason.SUPERSEDED, status.loginNumber());
@@ -196,6 +195,14 @@ final class MemberLogin {
             confirmPartition(partition, stream, status);
         }
         advancePhase();
+    }
+
+    private void onSessionInUse(boolean isCertain) {
+        if (isCertain) {
+            member.reject(LoginRejectReason.SESSION_IN_USE, 0);
+        } else {
+            disconnect("a new primary does not know yet whether the session is in use");
+        }
     }
 
     private void confirmPartition(int partition, ReportStream stream, SessionStatusDecoder status) {
@@ -256,55 +263,25 @@ final class MemberLogin {
             return;
         }
         if (phase == Phase.CHECKING_POSITIONS && isPhaseComplete(index -> resumeChecks[index].isValid())) {
-            int usedLoginNumber = findUsedLoginNumber();
-            if (id.number() <= usedLoginNumber) {
-                member.reject(LoginRejectReason.STALE_LOGIN_NUMBER, usedLoginNumber);
-                return;
-            }
             phase = Phase.AWAITING_CONFIRMATIONS;
             phaseDeadlineNs = loop.getNowNs() + PHASE_TIMEOUT_NS;
-            for (PartitionClient partition : partitions) {
-                int openingLoginNumber = member.getResumePositions().getOpeningLoginNumber(partition.getIndex());
-                partition.getLogins().submitInput(id, id.encodeInput(gracePeriodMs, openingLoginNumber));
-            }
+            partitions.forEach(this::submitInput);
         }
         if (phase == Phase.AWAITING_CONFIRMATIONS && isPhaseComplete(index -> routes[index].isConfirmed())) {
-            storeLogin();
-        }
-        if (phase == Phase.STORING && (pendingWriteCount == 0 || loop.getNowNs() >= phaseDeadlineNs)) {
             acceptLogin();
         }
     }
 
-    /**
-     * Returns the highest login number that is known to be used, or 0 while a primary can judge that itself. A stale
-     * login that closed before a partition could reject it would never set its grace period.
-     */
-    private int findUsedLoginNumber() {
-        return partitions.stream().anyMatch(PartitionClient::hasResponsivePrimary)
-                ? 0
-                : partitions.stream()
-                        .mapToInt(partition -> partition.getLogins().getHighestLoginNumber(id.session()))
-                        .max()
-                        .orElse(0);
-    }
-
-    /** The grace period must reach a partition that has not confirmed this login, even if every gateway restarts. */
-    private void storeLogin() {
-        phase = Phase.STORING;
-        phaseDeadlineNs = loop.getNowNs() + PHASE_TIMEOUT_NS;
-        for (PartitionClient partition : partitions) {
-            if (isTrading
-                    && !routes[partition.getIndex()].isConfirmed()
-                    && partition.getLogins().tryStoreInput(id, this::onLoginWritten)) {
-                pendingWriteCount++;
-            }
-        }
-    }
-
-    private void onLoginWritten() {
-        pendingWriteCount--;
-        advancePhase();
+    private void submitInput(PartitionClient partition) {
+        partition
+                .getLogins()
+                .submitInput(
+                        id,
+                        id.encodeInput(input -> input.cancelOnDisconnectMs(gracePeriodMs)
+                                .openingLoginNumber(
+                                        member.getResumePositions().getOpeningLoginNumber(partition.getIndex()))
+                                .highestSentOrderId(highestSentOrderId)
+                                .loginFlags(flags)));
     }
 
     private boolean isPhaseComplete(IntPredicate hasAnswered) {
@@ -333,9 +310,11 @@ final class MemberLogin {
         phase = Phase.ACCEPTED;
         pollTimer.cancel();
         streams.onLoginAccepted();
-        partitions.forEach(partition -> partition.getLogins().onAccepted(id, isTrading));
+        DirectBuffer unconfirmedPartitions = PartitionLists.encode(IntStream.range(0, routes.length)
+                .filter(index -> !routes[index].isConfirmed())
+                .toArray());
         member.getConnection()
-                .append(new LoginAcceptedEncoder())
+                .append(new LoginAcceptedEncoder(), unconfirmedPartitions, 0, unconfirmedPartitions.capacity())
                 .session(id.session())
                 .partitionCount(partitions.size())
                 .streamCount(partitions.size() * member.getReadableSessions().size());

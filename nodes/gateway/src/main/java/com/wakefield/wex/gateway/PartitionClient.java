@@ -13,6 +13,7 @@ import com.wakefield.wex.protocol.codec.LinkAckDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkEncoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.SeenReportEncoder;
+import com.wakefield.wex.protocol.codec.SessionInUseDecoder;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
@@ -29,9 +30,6 @@ import org.slf4j.LoggerFactory;
 final class PartitionClient implements ReplicaLink.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(PartitionClient.class);
 
-    /** Longer than the interval of the probes on an idle link, plus a failover. */
-    private static final long MIN_SILENCE_NS = MILLISECONDS.toNanos(330);
-
     private static final long ROUTE_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(2);
 
     private final EventLoop loop;
@@ -41,7 +39,6 @@ final class PartitionClient implements ReplicaLink.Listener {
     private final QueueDelayController delayController = new QueueDelayController();
     private final BacklogPacer backlogPacer;
     private final PartitionLogins logins;
-    private final HeldMarks heldMarks;
     private final LongHashSet symbols = new LongHashSet();
     private final InputScheduler scheduler;
     private final ReplicaLinks links;
@@ -60,9 +57,6 @@ final class PartitionClient implements ReplicaLink.Listener {
     private long seenPosition;
     private int gatewayCount;
 
-    /** During an outage, the last time at which the primary is known to have responded. */
-    private long lastContactNs;
-
     private int seenEpochChecksum;
     private Reachability reachability = Reachability.UNKNOWN;
     private long responsivenessChangeNs;
@@ -73,14 +67,12 @@ final class PartitionClient implements ReplicaLink.Listener {
             NodeConfig gateway,
             int index,
             Directory directory,
-            HedgeLimiter hedgeLimiter,
-            HeldLoginFile heldLoginFile) {
+            HedgeLimiter hedgeLimiter) {
         this.loop = loop;
         this.index = index;
         this.directory = directory;
         this.backlogPacer = new BacklogPacer(loop);
-        this.logins = new PartitionLogins(loop, this, heldLoginFile);
-        this.heldMarks = new HeldMarks(loop, this, heldLoginFile);
+        this.logins = new PartitionLogins(this);
         this.routeTimer = loop.createTimer(this::changeRouteIfBetter);
         this.reportRouter = new ReportRouter(loop);
         this.responsivenessChangeNs = loop.getNowNs();
@@ -148,10 +140,6 @@ final class PartitionClient implements ReplicaLink.Listener {
         return logins;
     }
 
-    HeldMarks getHeldMarks() {
-        return heldMarks;
-    }
-
     @Nullable
     ReplicaLink getPrimary() {
         return primary;
@@ -188,20 +176,6 @@ final class PartitionClient implements ReplicaLink.Listener {
         return hasResponsivePrimary() ? 0 : loop.getNowNs() - responsivenessChangeNs;
     }
 
-    /**
-     * Returns whether the partition may be serving later logins, through other gateways, of which this one cannot hear.
-     */
-    boolean mayServeOnlyOtherGateways() {
-        return reachability.mayBeCutOff() && loop.getNowNs() - lastContactNs >= MIN_SILENCE_NS;
-    }
-
-    /** Returns whether the primary counts as responsive only because this process has been paused. */
-    boolean hasStalePrimaryStatus() {
-        return primary != null
-                && primary.isResponsive()
-                && loop.getNowNs() - primary.getProber().getAnsweredSentNs() >= MIN_SILENCE_NS;
-    }
-
     /** Returns whether the input to which {@link #forward} gave {@code linkSequence} has been matched. */
     boolean isAcknowledged(long linkSequence) {
         return linkSequence < window.getFirstSequence();
@@ -222,6 +196,16 @@ final class PartitionClient implements ReplicaLink.Listener {
     /** Like {@link #forward}, but requires only a primary. {@link LoginLimiter} bounds the rate of these inputs. */
     long forwardLogin(int session, DirectBuffer input) {
         return forward(session, input, 0, 1, loop.getNowNs());
+    }
+
+    /** See {@link InputWindow#disableLogin}. */
+    void disableForwardedLogin(long loginToken) {
+        window.disableLogin(loginToken);
+    }
+
+    @Override
+    public void onSessionInUse(SessionInUseDecoder refusal) {
+        logins.onSessionInUse(refusal.loginToken(), Booleans.decode(refusal.isCertain()));
     }
 
     @Override
@@ -251,8 +235,6 @@ final class PartitionClient implements ReplicaLink.Listener {
             backlogPacer.onAnswersRead(
                     window.getFirstSequence() - firstSequence,
                     link.getConnection().getReadStartNs());
-            logins.removeSavedInputs();
-            heldMarks.removeSavedMarks();
         }
         if (ack.appliedPosition() > seenPosition) {
             seenEpoch = ack.appliedEpoch();
@@ -322,9 +304,6 @@ final class PartitionClient implements ReplicaLink.Listener {
     private void updateLinks(boolean leavesLateRoute) {
         long previousEpoch = epoch;
         ReplicaLink previousPrimary = primary;
-        if (previousPrimary != null) {
-            lastContactNs = Math.max(lastContactNs, previousPrimary.getProber().getAnsweredSentNs());
-        }
         // A backup can announce the epoch of a failed election, and then forget it together with its disk.
         epoch = Math.max(Math.max(minEpoch, seenEpoch), links.getEpoch());
         if (previousEpoch != 0 && Recoveries.getRecoveryNumber(epoch) > Recoveries.getRecoveryNumber(previousEpoch)) {
@@ -380,8 +359,6 @@ final class PartitionClient implements ReplicaLink.Listener {
         linkId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
         delayController.clear();
         window = new InputWindow(loop, delayController);
-        logins.onLinkReset();
-        heldMarks.onLinkReset();
         seenEpoch = 0;
         seenPosition = 0;
         reportRouter.disconnectMembers("partition " + index + " has been recovered; log in again");

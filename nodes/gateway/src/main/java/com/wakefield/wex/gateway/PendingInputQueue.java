@@ -35,10 +35,6 @@ final class PendingInputQueue {
         return overdueCancels.size() > 0;
     }
 
-    boolean mayHaveOrders() {
-        return !recentInputs.isEmpty();
-    }
-
     void trimCapacity() {
         recentInputs.trimCapacity();
     }

@@ -20,6 +20,7 @@ import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.ReplicaStatusDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportsSkippedDecoder;
+import com.wakefield.wex.protocol.codec.SessionInUseDecoder;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import com.wakefield.wex.protocol.codec.StallStatusDecoder;
 import com.wakefield.wex.transport.Connection;
@@ -52,6 +53,8 @@ final class ReplicaLink implements ConnectionHandler {
         void onGatewayCount(ReplicaLink link, int gatewayCount);
 
         void onSymbol(long symbol);
+
+        void onSessionInUse(SessionInUseDecoder refusal);
 
         ReportRouter getReportRouter();
     }
@@ -213,6 +216,7 @@ final class ReplicaLink implements ConnectionHandler {
                 stalled = Booleans.decode(frame.decode(new StallStatusDecoder()).stalled());
                 listener.onStallChange();
             }
+            case SessionInUseDecoder.TEMPLATE_ID -> listener.onSessionInUse(frame.decode(new SessionInUseDecoder()));
             case ReplicaStatusDecoder.TEMPLATE_ID -> onStatus(frame.decode(new ReplicaStatusDecoder()));
             case ListedSymbolDecoder.TEMPLATE_ID ->
                 listener.onSymbol(frame.decode(new ListedSymbolDecoder()).symbol());

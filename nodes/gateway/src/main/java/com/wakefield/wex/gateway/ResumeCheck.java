@@ -1,6 +1,5 @@
 package com.wakefield.wex.gateway;
 
-import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 
 /**
@@ -56,8 +55,7 @@ final class ResumeCheck {
         }
         if (barrierSequence == UNKNOWN && partition.hasResponsivePrimary()) {
             LoginId staleLogin = new LoginId(stream.getSession(), 0, 0, 0);
-            barrierSequence =
-                    partition.forwardLogin(stream.getSession(), staleLogin.encodeInput(CancelOnDisconnect.OFF, 0));
+            barrierSequence = partition.forwardLogin(stream.getSession(), staleLogin.encodeInput(input -> {}));
         } else if (partition.isAcknowledged(barrierSequence)) {
             barrierPosition = Math.min(barrierPosition, partition.getSeenEntry().position());
             partition.getReportRouter().requestStatus(stream);

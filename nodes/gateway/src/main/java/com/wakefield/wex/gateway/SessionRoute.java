@@ -5,7 +5,6 @@ import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.Action;
-import com.wakefield.wex.protocol.codec.MarkInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.Reason;
@@ -36,20 +35,16 @@ final class SessionRoute {
     private final EventLoop loop;
     private final PartitionClient partition;
     private final MemberOutput output;
-    private final LoginId login;
     private final int session;
     private final PendingInputQueue pendingInputs = new PendingInputQueue();
     private final InputConsumer forwarder = this::forwardPendingInput;
     private final InputConsumer expiryHandler = (input, arrivalNs) -> refuseExpiredOrder(input);
     private final OrderInputEncoder massCancelEncoder = new OrderInputEncoder();
     private final UnsafeBuffer massCancelInput = Frame.allocate(massCancelEncoder);
-    private final MarkInputEncoder markEncoder = new MarkInputEncoder();
-    private final UnsafeBuffer markInput = Frame.allocate(markEncoder);
     private boolean confirmed;
-    private long mark;
 
-    /** The highest order ID that has got BUSY or REJECTED here since the last MarkInput, or 0. */
-    private long unsentMark;
+    /** At the confirmation. No earlier login's order above this ID has taken effect or will. */
+    private long highestSequencedOrderId;
 
     private int clientFirstLoginNumber;
 
@@ -64,9 +59,7 @@ final class SessionRoute {
         this.loop = loop;
         this.partition = partition;
         this.output = output;
-        this.login = login;
         this.session = login.session();
-        markEncoder.session(session).loginNumber(login.number());
     }
 
     boolean isConfirmed() {
@@ -94,7 +87,7 @@ final class SessionRoute {
     /** The partition has accepted the login, as {@code status} shows. */
     void confirm(SessionStatusDecoder status) {
         confirmed = true;
-        mark = status.highestOrderId();
+        highestSequencedOrderId = status.highestSequencedOrderId();
         clientFirstLoginNumber = status.firstLoginNumber();
         partition.getScheduler().forwardPendingInputs();
     }
@@ -104,7 +97,6 @@ final class SessionRoute {
         // If another copy may have taken effect, only the partition knows the answer. It expires this one too.
         if (loop.getNowNs() - arrivalNs > QueueDelayController.MAX_QUEUED_NS
                 && !Requests.isCancel(input.request().action())
-                && !partition.hasStalePrimaryStatus()
                 && isUnusedId(input.request(), Booleans.decode(input.knownDuplicate()))) {
             refuseAsBusy(input);
         } else if (confirmed && !waiting && partition.hasCredit(session, 0)) {
@@ -117,34 +109,13 @@ final class SessionRoute {
     }
 
     /**
-     * Answers an enter or replace that is not forwarded. BUSY and REJECTED promise that no copy of the ID took effect.
-     * That is known only for a new ID above the mark of this login, while no later login can have gone unnoticed; any
-     * other gets UNAVAILABLE. A MarkInput then makes the refusal final for later logins too.
+     * Answers an enter or replace that is not forwarded. BUSY and REJECTED promise that no copy of the ID from this or
+     * an earlier login takes effect. That is known only for a new ID above the partition's mark; any other gets
+     * UNAVAILABLE.
      */
     void refuseOrder(RequestDecoder request, boolean knownDuplicate, ReportType type, Reason reason) {
-        boolean isFinal = isUnusedId(request, knownDuplicate) && !partition.mayServeOnlyOtherGateways();
-        if (isFinal) {
-            if (unsentMark == 0) {
-                partition.getScheduler().addRouteWithUnsentMark(this);
-            }
-            unsentMark = Math.max(unsentMark, request.orderId());
-            partition.getHeldMarks().onRefusal(login, request.orderId());
-        }
+        boolean isFinal = isUnusedId(request, knownDuplicate);
         output.refuse(request, partition.getIndex(), isFinal ? type : ReportType.UNAVAILABLE, reason);
-    }
-
-    /** Returns false while the mark could overtake a pending order, which would then get BUSY. */
-    boolean tryForwardMark() {
-        if (pendingInputs.mayHaveOrders()) {
-            return false;
-        }
-        if (unsentMark != 0) {
-            markEncoder.highestOrderId(unsentMark);
-            long linkSequence = partition.forward(session, markInput, 0, 0, loop.getNowNs());
-            partition.getHeldMarks().onRouteMarkForwarded(login, linkSequence);
-            unsentMark = 0;
-        }
-        return true;
     }
 
     /** Removes the pending inputs that {@code filter} does not accept. The others keep their order. */
@@ -204,7 +175,7 @@ final class SessionRoute {
     }
 
     private boolean isUnusedId(RequestDecoder request, boolean knownDuplicate) {
-        return confirmed && request.orderId() > mark && !knownDuplicate;
+        return confirmed && request.orderId() > highestSequencedOrderId && !knownDuplicate;
     }
 
     private void forward(OrderInputDecoder input, long arrivalNs) {

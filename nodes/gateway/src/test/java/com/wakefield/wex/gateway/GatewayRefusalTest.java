@@ -3,20 +3,20 @@ package com.wakefield.wex.gateway;
 import static com.wakefield.wex.gateway.TestExchange.ACME;
 import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
 import static com.wakefield.wex.protocol.codec.ReportType.BUSY;
-import static com.wakefield.wex.protocol.codec.ReportType.UNAVAILABLE;
+import static com.wakefield.wex.protocol.codec.ReportType.DUPLICATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.config.MemberRules;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.protocol.CancelOnDisconnect;
+import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.SelfTradePrevention;
 import com.wakefield.wex.protocol.codec.Side;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +37,7 @@ class GatewayRefusalTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void shouldAnswerUnavailableWhileCutOffFromALaterLogin(boolean reachesOneBackup) {
+    void shouldRefuseTruthfullyWhileCutOffFromALaterLogin(boolean reachesOneBackup) {
         List<NodeConfig> replicas = new ArrayList<>(exchange.getConfig().getNodes(NodeKind.REPLICA));
         if (reachesOneBackup) {
             NodeConfig backup = exchange.getBackups(0).get(0);
@@ -45,7 +45,7 @@ class GatewayRefusalTest {
             exchange.cutLinks(backup, replicas);
         }
         exchange.cutLinks(exchange.getGateway(0), replicas);
-        enterOrderThroughOtherGateway();
+        assertThat(sendOrderThroughOtherGateway(2)).containsExactly(BUSY);
         exchange.runForMs(350);
 
         long expiringOrderId = member.sendOrder(ACME);
@@ -53,21 +53,22 @@ class GatewayRefusalTest {
 
         assertThat(List.of(member.waitForAnswer(expiringOrderId), member.waitForAnswer(rateLimitedOrderId)))
                 .extracting(ReportDecoder::reportType, ReportDecoder::reason)
-                .containsExactly(tuple(UNAVAILABLE, Reason.NONE), tuple(UNAVAILABLE, Reason.RATE_LIMIT));
+                .containsExactly(tuple(BUSY, Reason.NONE), tuple(ReportType.REJECTED, Reason.RATE_LIMIT));
+        exchange.getSimulation().getNetwork().heal();
+        exchange.runForMs(2_000);
+        assertThat(sendOrderThroughOtherGateway(1)).containsExactly(BUSY, DUPLICATE);
     }
 
     @Test
-    void shouldLeaveTheRefusalToThePartitionAfterALongPause() {
+    void shouldNotAcceptACopyOfAnOrderThatAPausedGatewayRefusesLater() {
         SimulatedProcess gateway = exchange.getProcess(exchange.getGateway(0));
         gateway.pause();
         long orderId = member.sendOrder(ACME);
         exchange.runForMs(1_000);
+        assertThat(sendOrderThroughOtherGateway(orderId)).containsExactly(BUSY);
         gateway.resume();
 
-        ReportDecoder answer = member.waitForAnswer(orderId);
-
-        assertThat(answer.reportType()).isEqualTo(BUSY);
-        assertThat(answer.reportSequence()).isOne();
+        assertThat(member.waitForAnswer(orderId).reportType()).isEqualTo(BUSY);
     }
 
     @Test
@@ -96,7 +97,7 @@ class GatewayRefusalTest {
         if (closesConnection) {
             member.getConnection().close();
         }
-        PlainMember nextLogin = new PlainMember(exchange, 1, 2, CancelOnDisconnect.OFF);
+        PlainMember nextLogin = logInAgain(0, 1);
         exchange.resumePartition(0);
         exchange.runForMs(2_000);
 
@@ -113,7 +114,7 @@ class GatewayRefusalTest {
         PlainMember sender = member;
         if (isResent) {
             member.getConnection().close();
-            sender = new PlainMember(exchange, 1, 2, CancelOnDisconnect.OFF);
+            sender = logInAgain(0, 2);
             sender.sendMassCancel(ACME);
         }
         exchange.resumePartition(0);
@@ -124,7 +125,7 @@ class GatewayRefusalTest {
     }
 
     @Test
-    void shouldNotResendARepeatOfAnIdWhoseRefusalWasNeverSaved() {
+    void shouldNotTradeAResentRepeatOfAnIdWhoseRefusalWasNeverSaved() {
         TestMember trader = exchange.connect(exchange.createOptions(2).withMaxOrderAgeMs(60_000));
         exchange.waitUntil(trader.getSession()::isCaughtUp);
         exchange.pausePartition(0);
@@ -140,21 +141,20 @@ class GatewayRefusalTest {
         trader.getProcess().resume();
         exchange.waitForAnswers(trader);
 
-        assertThat(trader.getReportTypes()).containsExactly(BUSY, UNAVAILABLE);
+        assertThat(trader.getReportTypes()).containsExactly(BUSY, BUSY);
     }
 
     @Test
-    @ExpectedFailure(bug = 62, message = "the answer on the older connection")
-    void shouldNotDeliverABusyAfterACopyOfItsOrderWasAccepted() {
+    void shouldNotAcceptACopyOfAnOrderWhoseBusyIsDelayedAtAGatewayThatIsCutOff() {
         exchange.cutLinks(exchange.getGateway(0), exchange.getReplicas(0));
         long orderId = sendOrderAndDelayItsBusy();
 
-        enterOrderThroughOtherGateway();
+        assertThat(sendOrderThroughOtherGateway(orderId)).containsExactly(BUSY);
         exchange.getSimulation().getNetwork().heal();
 
         assertThat(member.waitForAnswer(orderId).reportType())
                 .as("the answer on the older connection")
-                .isNotEqualTo(BUSY);
+                .isEqualTo(BUSY);
     }
 
     @Test
@@ -166,7 +166,7 @@ class GatewayRefusalTest {
         exchange.resumePartition(0);
         exchange.runForMs(2_000);
 
-        PlainMember nextLogin = new PlainMember(exchange, 1, 2, CancelOnDisconnect.OFF);
+        PlainMember nextLogin = logInAgain(0, 1);
 
         assertThat(nextLogin.waitForAnswer(nextLogin.sendOrder(ACME)).reportType())
                 .as("the answer to a refused ID")
@@ -178,7 +178,7 @@ class GatewayRefusalTest {
         exchange.pausePartition(0);
         assertThat(member.waitForAnswer(member.sendOrder(ACME)).reportType()).isEqualTo(BUSY);
         exchange.getProcess(exchange.getGateway(0)).crash();
-        PlainMember nextLogin = new PlainMember(exchange, 1, 2, CancelOnDisconnect.OFF, 1);
+        PlainMember nextLogin = logInAgain(1, 1);
         exchange.resumePartition(0);
         exchange.runForMs(2_000);
 
@@ -195,11 +195,7 @@ class GatewayRefusalTest {
         exchange.resumePartition(0);
         gateways.forEach(exchange::start);
 
-        assertFirstIdIsUsed(new PlainMember(exchange, 1, 2, CancelOnDisconnect.OFF));
-        for (NodeConfig gateway : gateways) {
-            assertThat(exchange.getProcess(gateway).getHost().getDisk("data").listFiles())
-                    .isEmpty();
-        }
+        assertFirstIdIsUsed(logInAgain(0, 1));
     }
 
     @Test
@@ -210,11 +206,10 @@ class GatewayRefusalTest {
                 .isEqualTo(BUSY);
         exchange.runForMs(700);
 
-        assertFirstIdIsUsed(new PlainMember(exchange, 1, 2, CancelOnDisconnect.OFF, 1));
+        assertFirstIdIsUsed(logInAgain(1, 1));
     }
 
     @Test
-    @ExpectedFailure(bug = 14, message = "the answer to a refused ID")
     void shouldNotAcceptAnIdThatAGatewayRefusedWhileItWasCutOffFromAllNodes() {
         exchange.cutLinks(exchange.getGateway(0), exchange.getConfig().nodes());
         assertThat(member.waitForAnswer(member.sendOrder(ACME, EXPIRED_QUEUED_US))
@@ -222,7 +217,45 @@ class GatewayRefusalTest {
                 .isEqualTo(BUSY);
         exchange.runForMs(700);
 
-        assertFirstIdIsUsed(new PlainMember(exchange, 1, 2, CancelOnDisconnect.OFF, 1));
+        assertFirstIdIsUsed(logInAgain(1, 1));
+    }
+
+    @Test
+    void shouldNotAcceptAnIdThatWasRejectedForItsSymbol() {
+        long orderId = member.sendOrder(Symbols.encode("NEWCO"));
+        assertThat(member.waitForAnswer(orderId).reason()).isEqualTo(Reason.UNKNOWN_SYMBOL);
+
+        assertFirstIdIsUsed(logInAgain(1, orderId));
+    }
+
+    @Test
+    void shouldAnswerBusyToAResendThatWaitsForAPartition() {
+        PlainMember nextLogin = logInAgain(0, 1);
+        exchange.pausePartition(0);
+
+        assertThat(nextLogin.waitForAnswer(nextLogin.sendOrder(ACME)).reportType())
+                .isEqualTo(BUSY);
+    }
+
+    @Test
+    void shouldNotTradeTheLibrarysResendOfAnOrderThatDiedWithAPausedGateway() {
+        TestMember trader = exchange.logIn(2);
+        SimulatedProcess gateway = exchange.getProcess(exchange.getGateway(0));
+        gateway.pause();
+        trader.enter(1, ACME, Side.BUY, 100);
+        exchange.runForMs(600);
+
+        gateway.crash();
+        exchange.waitUntil(() -> !trader.getSession().isLoggedIn());
+        trader.enter(2, ACME, Side.BUY, 100);
+        exchange.waitForAnswers(trader);
+
+        assertThat(trader.getReportTypes()).containsExactly(BUSY, ACCEPTED);
+    }
+
+    private PlainMember logInAgain(int gatewayIndex, long highestSentOrderId) {
+        return new PlainMember(
+                exchange, 1, gatewayIndex, login -> login.loginNumber(2).highestSentOrderId(highestSentOrderId));
     }
 
     /** The wait keeps the second order within the rate limit. */
@@ -244,12 +277,13 @@ class GatewayRefusalTest {
         return orderId;
     }
 
-    private void enterOrderThroughOtherGateway() {
-        assertThat(sendOrderThroughOtherGateway(1)).containsExactly(ACCEPTED);
-    }
-
     private List<ReportType> sendOrderThroughOtherGateway(long orderId) {
-        TestMember standby = exchange.logIn(1, 1);
+        TestMember standby = exchange.connect(new SessionOptions(
+                        List.of(exchange.getGatewayEndpoints().get(1)),
+                        exchange.getCredentials(1),
+                        TestExchange.TRADING_DAY)
+                .withHighestSentOrderId(orderId));
+        exchange.waitUntil(standby.getSession()::isLoggedIn);
         standby.enter(orderId, ACME, Side.BUY, 100);
         exchange.waitForAnswers(standby);
         return standby.getReportTypes();

@@ -13,7 +13,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.admin.ManagedNode;
-import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.protocol.codec.LoginAcceptedDecoder;
@@ -26,7 +25,6 @@ import com.wakefield.wex.testsupport.Frames;
 import com.wakefield.wex.testsupport.RawConnection;
 import com.wakefield.wex.testsupport.SimulatedLink;
 import com.wakefield.wex.testsupport.SimulatedProcess;
-import com.wakefield.wex.transport.Endpoint;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -34,7 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Only an accepted login ends or changes the grace period of cancel on disconnect, and each one does. */
+/** Only a confirmed login ends or changes the grace period of cancel on disconnect, and each one does. */
 class GracePeriodTest {
     @AutoClose
     private final TestExchange exchange = new TestExchange();
@@ -101,73 +99,6 @@ class GracePeriodTest {
         assertThat(dropCopy.getReportTypes()).containsExactly(ACCEPTED, ACCEPTED);
     }
 
-    @ParameterizedTest
-    @CsvSource({"0, 1000, true", "3000, 0, false"})
-    void shouldApplyTheSettingOfALoginThatClosedWhileThePartitionWasDown(
-            int firstPeriodMs, int secondPeriodMs, boolean isCanceled) {
-        enterOrder(firstPeriodMs);
-        exchange.pausePartition(0);
-
-        new PlainMember(exchange, 1, 2, secondPeriodMs).getConnection().close();
-        exchange.runForMs(1_000);
-        exchange.resumePartition(0);
-        exchange.runForMs(8_000);
-
-        assertThat(dropCopy.getReportTypes().contains(CANCELED)).isEqualTo(isCanceled);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"0, 1000, true", "3000, 0, false"})
-    void shouldApplyTheSettingOfALoginWhoseGatewayFailedWhileThePartitionWasDown(
-            int firstPeriodMs, int secondPeriodMs, boolean isCanceled) {
-        enterOrder(firstPeriodMs);
-
-        logInDuringOutageAndRestartGateways(secondPeriodMs, List.of(exchange.getGateway(0)));
-
-        assertThat(dropCopy.getReportTypes().contains(CANCELED)).isEqualTo(isCanceled);
-    }
-
-    @Test
-    void shouldApplyTheSettingOfALoginAfterAllGatewaysFailedWhileThePartitionWasDown() {
-        enterOrder(0);
-
-        logInDuringOutageAndRestartGateways(1_000, List.of(exchange.getGateway(0), exchange.getGateway(1)));
-
-        assertThat(dropCopy.getReportTypes()).contains(CANCELED);
-    }
-
-    @Test
-    void shouldApplyTheSettingOfALoginIfThePartitionReturnsBeforeAnyGateway() {
-        enterOrder(1_000);
-        exchange.pausePartition(0);
-        new PlainMember(exchange, 1, 2, 0);
-        List<NodeConfig> gateways = List.of(exchange.getGateway(0), exchange.getGateway(1));
-        gateways.forEach(gateway -> exchange.getProcess(gateway).crash());
-        exchange.resumePartition(0);
-        exchange.runForMs(8_000);
-        gateways.forEach(exchange::start);
-        exchange.runForMs(8_000);
-
-        assertThat(dropCopy.getReportTypes()).containsExactly(ACCEPTED);
-    }
-
-    @Test
-    @ExpectedFailure(bug = 122, message = "CANCELED")
-    void shouldApplyTheSettingOfALoginIfOnlyAGatewayWithoutItsCopyReturns() {
-        enterOrder(1_000);
-        exchange.getProcess(exchange.getGateway(1)).crash();
-        exchange.pausePartition(0);
-        new PlainMember(exchange, 1, 2, 0);
-        exchange.getProcess(exchange.getGateway(0)).crash();
-        exchange.resumePartition(0);
-        exchange.start(exchange.getGateway(1));
-        exchange.runForMs(8_000);
-        exchange.start(exchange.getGateway(0));
-        exchange.runForMs(8_000);
-
-        assertThat(dropCopy.getReportTypes()).containsExactly(ACCEPTED);
-    }
-
     @Test
     void shouldCancelBeforeALoginThatFollowsTheGracePeriodAtAPrimaryWithoutGateways() {
         enterOrder(1_000);
@@ -217,20 +148,6 @@ class GracePeriodTest {
         exchange.waitUntil(member.getSession()::isCaughtUp);
 
         assertThat(member.getReportTypes()).contains(CANCELED);
-    }
-
-    @Test
-    void shouldApplyTheSettingOfARestartedClientWhileAllPartitionsAreDown() {
-        restartClientDuringOutage(0);
-
-        assertThat(dropCopy.getReportTypes()).contains(CANCELED);
-    }
-
-    @Test
-    void shouldApplyTheSettingOfARestartedClientAtAGatewayThatHasNotServedIt() {
-        restartClientDuringOutage(1);
-
-        assertThat(dropCopy.getReportTypes()).contains(CANCELED);
     }
 
     @ParameterizedTest
@@ -329,35 +246,10 @@ class GracePeriodTest {
         return member;
     }
 
-    private void logInDuringOutageAndRestartGateways(int gracePeriodMs, List<NodeConfig> gateways) {
-        exchange.pausePartition(0);
-        new PlainMember(exchange, 1, 2, gracePeriodMs);
-        exchange.runForMs(100);
-        gateways.forEach(gateway -> exchange.getProcess(gateway).crash());
-        gateways.forEach(exchange::start);
-        exchange.resumePartition(0);
-        exchange.runForMs(8_000);
-    }
-
     private void failOverWithoutGateways() {
         exchange.getProcess(exchange.getGateway(0)).crash();
         exchange.getProcess(exchange.getGateway(1)).crash();
         exchange.getProcess(exchange.getPrimary(0)).crash();
-        exchange.runForMs(8_000);
-    }
-
-    private void restartClientDuringOutage(int gatewayIndex) {
-        enterOrder(0).getConnection().close();
-        exchange.pausePartition(0);
-        exchange.pausePartition(1);
-        List<Endpoint> gateway = List.of(exchange.getGatewayEndpoints().get(gatewayIndex));
-        TestMember restarted = exchange.connect(
-                new SessionOptions(gateway, exchange.getCredentials(1), TRADING_DAY).withCancelOnDisconnectMs(1_000));
-        exchange.waitUntil(restarted.getSession()::isLoggedIn);
-        restarted.getProcess().crash();
-        exchange.runForMs(100);
-        exchange.resumePartition(0);
-        exchange.resumePartition(1);
         exchange.runForMs(8_000);
     }
 

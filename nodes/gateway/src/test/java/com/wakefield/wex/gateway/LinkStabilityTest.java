@@ -3,7 +3,6 @@ package com.wakefield.wex.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -26,13 +25,9 @@ class LinkStabilityTest {
                 node,
                 0,
                 new Directory(exchange.getConfig()),
-                new HedgeLimiter(1),
-                new HeldLoginFile(
-                        gateway.getLoop(),
-                        gateway.getHost().getDisk("other"),
-                        exchange.getConfig().day()));
+                new HedgeLimiter(1));
         exchange.waitUntil(partition::hasResponsivePrimary);
-        DirectBuffer input = new LoginId(1, 0, 0, 0).encodeInput(CancelOnDisconnect.OFF, 0);
+        DirectBuffer input = new LoginId(1, 0, 0, 0).encodeInput(login -> {});
         Set<ReplicaLink> usedLinks = new LinkedHashSet<>();
         gateway.setIterationListener(() -> usedLinks.add(partition.getPrimary()));
         SimulatedProcess primary = exchange.getProcess(exchange.getPrimary(0));

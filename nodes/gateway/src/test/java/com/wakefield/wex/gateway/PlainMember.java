@@ -3,6 +3,7 @@ package com.wakefield.wex.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.protocol.CancelOnDisconnect;
+import com.wakefield.wex.protocol.PartitionLists;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.LoginAcceptedDecoder;
 import com.wakefield.wex.protocol.codec.LoginEncoder;
@@ -10,9 +11,13 @@ import com.wakefield.wex.protocol.codec.OrderRequestEncoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
 import com.wakefield.wex.testsupport.Frames;
 import com.wakefield.wex.testsupport.RawConnection;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** A member without the client library: it stays at one gateway and resends nothing. */
 final class PlainMember {
@@ -29,19 +34,36 @@ final class PlainMember {
     }
 
     PlainMember(TestExchange exchange, int session, int loginNumber, int cancelOnDisconnectMs, int gatewayIndex) {
+        this(
+                exchange,
+                session,
+                gatewayIndex,
+                login -> login.loginNumber(loginNumber).cancelOnDisconnectMs(cancelOnDisconnectMs));
+    }
+
+    PlainMember(TestExchange exchange, int session, int gatewayIndex, Consumer<LoginEncoder> loginFields) {
         this.exchange = exchange;
         this.connection = exchange.authenticate(session, gatewayIndex);
         connection.send(Frames.encode(
-                new LoginEncoder(),
-                login -> login.tradingDay(TestExchange.TRADING_DAY)
-                        .loginNumber(loginNumber)
-                        .cancelOnDisconnectMs(cancelOnDisconnectMs)));
+                new LoginEncoder(), login -> loginFields.accept(login.tradingDay(TestExchange.TRADING_DAY))));
         exchange.waitUntil(
                 () -> !connection.getMessages(LoginAcceptedDecoder::new).isEmpty());
     }
 
     RawConnection getConnection() {
         return connection;
+    }
+
+    /** Returns the partitions that LoginAccepted has listed. */
+    int[] getUnconfirmedPartitions() {
+        return PartitionLists.decode(
+                connection.getFrames(LoginAcceptedDecoder.TEMPLATE_ID).get(0), new LoginAcceptedDecoder());
+    }
+
+    /** Returns the grace period that each confirmation so far has stated. */
+    Map<Integer, Integer> getGracePeriodsByPartition() {
+        return connection.getMessages(StreamOpenedDecoder::new).stream()
+                .collect(Collectors.toMap(StreamOpenedDecoder::partition, StreamOpenedDecoder::cancelOnDisconnectMs));
     }
 
     /** Sends a bid and returns its request ID, which is its order ID too. */

@@ -26,15 +26,15 @@ class ReconnectionTest {
             1 + RECONNECTING_SESSION_COUNT, ClusterSettings.DEFAULTS, GatewayNode.MAX_TOTAL_BUFFERED_BYTES);
 
     private final List<Integer> acceptedSessions = new ArrayList<>();
+    private final List<TradingSession> sessions = new ArrayList<>();
 
     @Test
     void shouldAcceptEveryOrderOfAMemberWhileAllOtherSessionsMoveToItsGateway() {
         TestMember trader = exchange.logIn(1);
-        List<TradingSession> sessions = logInAtSecondGateway();
+        logInAtSecondGateway();
 
         exchange.getProcess(exchange.getGateway(1)).crash();
-        sessions.forEach(
-                session -> session.enter(1, TestExchange.ACME, Side.BUY, 1, TestExchange.TEN_DOLLARS, TimeInForce.DAY));
+        sessions.forEach(session -> enterOrder(session, 1));
         int orderCount = 0;
         while (acceptedSessions.size() < RECONNECTING_SESSION_COUNT && orderCount < 10_000) {
             trader.enter(++orderCount, TestExchange.ACME, Side.BUY, 1);
@@ -46,22 +46,30 @@ class ReconnectionTest {
         assertThat(acceptedSessions).hasSize(RECONNECTING_SESSION_COUNT).doesNotHaveDuplicates();
     }
 
-    private List<TradingSession> logInAtSecondGateway() {
+    private void logInAtSecondGateway() {
         List<Endpoint> gateways = List.of(
                 exchange.getGatewayEndpoints().get(1),
                 exchange.getGatewayEndpoints().get(0));
         EventLoop loop = exchange.getSimulation().startProcess("members").getLoop();
-        List<TradingSession> sessions = IntStream.range(2, 2 + RECONNECTING_SESSION_COUNT)
+        IntStream.range(2, 2 + RECONNECTING_SESSION_COUNT)
                 .mapToObj(session ->
                         new SessionOptions(gateways, exchange.getCredentials(session), TestExchange.TRADING_DAY))
                 .map(options -> new TradingSession(loop, options, this::onReport))
-                .toList();
+                .forEach(sessions::add);
         sessions.forEach(session -> exchange.waitUntil(session::isLoggedIn));
-        return sessions;
     }
 
+    /** Order 1 went to the dead gateway, so its resend gets BUSY. */
     private void onReport(ReportDecoder report) {
-        assertThat(report.reportType()).isEqualTo(ReportType.ACCEPTED);
-        acceptedSessions.add(report.session());
+        assertThat(report.reportType()).isEqualTo(report.orderId() == 1 ? ReportType.BUSY : ReportType.ACCEPTED);
+        if (report.orderId() == 1) {
+            enterOrder(sessions.get(report.session() - 2), 2);
+        } else {
+            acceptedSessions.add(report.session());
+        }
+    }
+
+    private static void enterOrder(TradingSession session, long orderId) {
+        session.enter(orderId, TestExchange.ACME, Side.BUY, 1, TestExchange.TEN_DOLLARS, TimeInForce.DAY);
     }
 }

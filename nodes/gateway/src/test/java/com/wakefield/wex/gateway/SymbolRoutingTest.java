@@ -28,7 +28,6 @@ class SymbolRoutingTest {
         ClusterConfig config = exchange.getConfig();
         GatewayNode restarted = new GatewayNode(
                 exchange.getSimulation().startProcess(gateway.host()).getLoop(),
-                exchange.getProcess(gateway).getHost().getDisk("data"),
                 new ClusterConfig(
                         config.tradingDay(),
                         config.settings(),

@@ -4,6 +4,7 @@ import static com.wakefield.wex.gateway.TestExchange.ACME;
 import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.protocol.codec.LoginAcceptedDecoder;
 import com.wakefield.wex.protocol.codec.LoginEncoder;
@@ -88,7 +89,6 @@ class TakeoverTest {
         reconnectTwice(firstRun);
         firstRun.getProcess().crash();
         exchange.runForMs(100);
-        // The successor's gateway must have no copy of the held login.
         exchange.getProcess(exchange.getGateway(0)).pause();
         exchange.getProcess(exchange.getGateway(1)).crash();
         exchange.start(exchange.getGateway(1));
@@ -97,6 +97,25 @@ class TakeoverTest {
         TestMember successor = exchange.logIn(1, 1);
 
         exchange.getProcess(exchange.getPrimary(0)).crash();
+        exchange.getProcess(exchange.getGateway(0)).resume();
+        exchange.runForMs(5_000);
+
+        assertThat(successor.getTerminationCause()).isEmpty();
+    }
+
+    @Test
+    void shouldNotEndASuccessorForAClosedLoginThatIsResentToANewPrimary() {
+        List<NodeConfig> primaries = List.of(exchange.getPrimary(0), exchange.getPrimary(1));
+        exchange.pauseNodes(exchange.getConfig().getNodes(NodeKind.REPLICA));
+        new PlainMember(exchange, 1, 9, 0).getConnection().close();
+        exchange.runForMs(100);
+        primaries.forEach(primary -> exchange.getProcess(primary).crash());
+        exchange.getProcess(exchange.getGateway(0)).pause();
+        exchange.getBackups(0).forEach(backup -> exchange.getProcess(backup).resume());
+        exchange.getBackups(1).forEach(backup -> exchange.getProcess(backup).resume());
+        TestMember successor = exchange.logIn(1, 1);
+        exchange.waitUntil(successor.getSession()::isCaughtUp);
+
         exchange.getProcess(exchange.getGateway(0)).resume();
         exchange.runForMs(5_000);
 

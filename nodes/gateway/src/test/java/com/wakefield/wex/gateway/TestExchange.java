@@ -103,12 +103,7 @@ final class TestExchange implements AutoCloseable {
     void start(NodeConfig nodeConfig, Executor matcherExecutor) {
         SimulatedProcess process = simulation.startProcess(nodeConfig.host());
         ManagedNode node = nodeConfig.kind() == NodeKind.GATEWAY
-                ? new GatewayNode(
-                        process.getLoop(),
-                        process.getHost().getDisk("data"),
-                        config,
-                        nodeConfig,
-                        maxGatewayBufferedBytes)
+                ? new GatewayNode(process.getLoop(), config, nodeConfig, maxGatewayBufferedBytes)
                 : new ReplicaNode(
                         process.getLoop(),
                         process.getHost().getDisk("data"),

@@ -3,13 +3,9 @@ package com.wakefield.wex.partition;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.matching.MatchingEngine;
-import com.wakefield.wex.partition.ClientLogins.StaleLogin;
 import com.wakefield.wex.protocol.Booleans;
-import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.ControlInputs;
-import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
-import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.LoginPresenceDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.Replica;
@@ -17,10 +13,9 @@ import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
+import java.util.Map;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
-import org.agrona.concurrent.UnsafeBuffer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,8 +27,6 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A cancel that is due waits while the session may be connected after all: while a later login is on its way into
  * the journal, and while a gateway may be looking for this primary.
- *
- * <p>The grace period of a {@link StaleLogin} replaces that of the current login, unless that is still connected.
  */
 final class DisconnectMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(DisconnectMonitor.class);
@@ -48,17 +41,15 @@ final class DisconnectMonitor {
     private final EventLoop loop;
     private final Replica<PartitionState> replica;
     private final Sequencer sequencer;
-    private final PostponedCancels postponedCancels;
     private final Timer pollTimer;
     private final Long2ObjectHashMap<Presence> presencesByLoginToken = new Long2ObjectHashMap<>();
     private final Int2ObjectHashMap<Disconnection> disconnectionsBySession = new Int2ObjectHashMap<>();
-    private final Int2ObjectHashMap<StaleLogin> dismissedLoginsBySession = new Int2ObjectHashMap<>();
 
     /** Until then, a gateway that has not reached this primary yet may have any login. */
     private long gatewayDeadlineNs;
 
     /** A login that a gateway has named on {@code link}. {@code expiryNs} is finite once that link has ended. */
-    private record Presence(Connection link, int session, int loginNumber, long expiryNs) {
+    private record Presence(Connection link, int session, int loginNumber, long clientId, long expiryNs) {
         boolean isConnected() {
             return expiryNs == Long.MAX_VALUE;
         }
@@ -71,7 +62,6 @@ final class DisconnectMonitor {
         this.loop = loop;
         this.replica = replica;
         this.sequencer = sequencer;
-        this.postponedCancels = new PostponedCancels(loop, sequencer);
         this.pollTimer = loop.createTimer(this::pollSessions);
     }
 
@@ -80,8 +70,6 @@ final class DisconnectMonitor {
         presencesByLoginToken.clear();
         gatewayDeadlineNs = loop.getNowNs() + ConnectionOptions.INTERNAL.idleTimeoutNs();
         disconnectionsBySession.clear();
-        dismissedLoginsBySession.clear();
-        postponedCancels.onServingRoleChange();
         if (replica.getServingRole() == ReplicaRole.PRIMARY) {
             pollTimer.schedule(POLL_INTERVAL_NS);
         } else {
@@ -98,11 +86,21 @@ final class DisconnectMonitor {
         return loop.getNowNs() < gatewayDeadlineNs;
     }
 
+    /** Returns whether a client other than that of {@code login} is, or may still be, connected to its session. */
+    boolean hasOtherClient(LoginInputDecoder login) {
+        return presencesByLoginToken.entrySet().stream()
+                .filter(entry -> entry.getKey() != login.loginToken())
+                .map(Map.Entry::getValue)
+                .anyMatch(presence -> presence.session() == login.session()
+                        && (presence.clientId() == 0 || presence.clientId() != login.clientId()));
+    }
+
     void onLoginPresence(Connection link, LoginPresenceDecoder presence) {
         if (Booleans.decode(presence.connected())) {
             presencesByLoginToken.put(
                     presence.loginToken(),
-                    new Presence(link, presence.session(), presence.loginNumber(), Long.MAX_VALUE));
+                    new Presence(
+                            link, presence.session(), presence.loginNumber(), presence.clientId(), Long.MAX_VALUE));
         } else {
             presencesByLoginToken.remove(presence.loginToken());
         }
@@ -116,39 +114,8 @@ final class DisconnectMonitor {
     void onLinkClose(Connection link) {
         long expiryNs = loop.getNowNs() + DETOUR_TIMEOUT_NS;
         presencesByLoginToken.replaceAll((loginToken, presence) -> presence.link() == link && presence.isConnected()
-                ? new Presence(link, presence.session(), presence.loginNumber(), expiryNs)
+                ? new Presence(link, presence.session(), presence.loginNumber(), presence.clientId(), expiryNs)
                 : presence);
-    }
-
-    void onGatewayConnected() {
-        postponedCancels.onGatewayConnected();
-    }
-
-    /** Call this before each message of a gateway is handled. */
-    void onGatewayFrame(Frame frame) {
-        if (!postponedCancels.isEmpty() && replica.canAppend(replica.getServingEpoch())) {
-            postponedCancels.onGatewayInput(frame);
-            if (frame.getType() == LoginInputDecoder.TEMPLATE_ID) {
-                withdrawCancelForStaleLogin(frame.decode(new LoginInputDecoder()));
-            }
-        }
-    }
-
-    /**
-     * Only a higher login number makes a DisconnectInput ineffective. A stale login with an opening number follows a
-     * takeover, so {@link LoginFilter} discards it.
-     */
-    private void withdrawCancelForStaleLogin(LoginInputDecoder login) {
-        PartitionState state = replica.getDrainedStateMachine();
-        Disconnection disconnection = disconnectionsBySession.get(login.session());
-        if (disconnection != null
-                && disconnection.loginToken() != login.loginToken()
-                && login.openingLoginNumber() == 0
-                && state.getClientLogins()
-                        .replacesGracePeriod(login, loop.getClock().getWallClockNs())
-                && postponedCancels.withdrawCancel(login.session())) {
-            disconnectionsBySession.remove(login.session());
-        }
     }
 
     /** Every gateway of the cluster has opened a link, on which its logins follow. */
@@ -161,50 +128,19 @@ final class DisconnectMonitor {
         if (!replica.canAppend(replica.getServingEpoch())) {
             return;
         }
-        postponedCancels.poll();
         presencesByLoginToken.values().removeIf(presence -> presence.expiryNs() <= loop.getNowNs());
-        PartitionState state = replica.getDrainedStateMachine();
-        MatchingEngine engine = state.getEngine();
-        for (int session = findNextSession(state, 0); session > 0; session = findNextSession(state, session)) {
+        MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
+        for (int session = engine.findNextCancelOnDisconnectSession(0);
+                session > 0;
+                session = engine.findNextCancelOnDisconnectSession(session)) {
             Presence presence = presencesByLoginToken.get(engine.getLoginToken(session));
             if (presence != null && presence.isConnected()) {
                 disconnectionsBySession.remove(session);
-                dismissStaleLogin(state, session);
-            } else if (cancelOrdersIfDue(engine, session, findStaleLogin(state, session))) {
+            } else if (cancelOrdersIfDue(engine, session)) {
                 pollTimer.schedule(CANCEL_INTERVAL_NS);
                 return;
             }
         }
-    }
-
-    /** Returns the lowest session above {@code previousSession} that may have a grace period, or -1. */
-    private static int findNextSession(PartitionState state, int previousSession) {
-        int session = state.getEngine().findNextCancelOnDisconnectSession(previousSession);
-        int staleSession = state.getClientLogins().findNextStaleLoginSession(previousSession);
-        return session < 0 || staleSession < 0 ? Math.max(session, staleSession) : Math.min(session, staleSession);
-    }
-
-    /** Omits a stale login whose dismissal is journaled but not yet applied. */
-    private @Nullable StaleLogin findStaleLogin(PartitionState state, int session) {
-        StaleLogin login = state.getClientLogins().findStaleLogin(session);
-        return login == null || login.equals(dismissedLoginsBySession.get(session)) ? null : login;
-    }
-
-    /** Journals the current login again, which makes it the newest and has no other effect. */
-    private void dismissStaleLogin(PartitionState state, int session) {
-        StaleLogin login = findStaleLogin(state, session);
-        if (login == null) {
-            return;
-        }
-        dismissedLoginsBySession.put(session, login);
-        LoginInputEncoder encoder = new LoginInputEncoder();
-        UnsafeBuffer input = Frame.allocate(encoder);
-        encoder.session(session)
-                .loginNumber(state.getEngine().getLoginNumber(session))
-                .loginToken(state.getEngine().getLoginToken(session))
-                .clientId(state.getClientLogins().getFirstLogin(session).clientId())
-                .cancelOnDisconnectMs(state.getEngine().getGracePeriodMs(session));
-        sequencer.appendOwnInput(input);
     }
 
     private boolean mayBeConnected(int session, int minLoginNumber) {
@@ -214,12 +150,9 @@ final class DisconnectMonitor {
                                 presence -> presence.session() == session && presence.loginNumber() >= minLoginNumber);
     }
 
-    private boolean cancelOrdersIfDue(MatchingEngine engine, int session, @Nullable StaleLogin staleLogin) {
-        long loginToken = staleLogin == null ? engine.getLoginToken(session) : staleLogin.loginToken();
-        int gracePeriodMs = staleLogin == null ? engine.getGracePeriodMs(session) : staleLogin.gracePeriodMs();
-        if (gracePeriodMs == CancelOnDisconnect.OFF) {
-            return false;
-        }
+    private boolean cancelOrdersIfDue(MatchingEngine engine, int session) {
+        long loginToken = engine.getLoginToken(session);
+        int gracePeriodMs = engine.getGracePeriodMs(session);
         long mark = engine.getHighestOrderId(session);
         int orderCount = engine.getOpenOrderCount(session);
         Disconnection disconnection = disconnectionsBySession.get(session);
@@ -235,7 +168,7 @@ final class DisconnectMonitor {
             return false;
         }
         disconnectionsBySession.put(session, new Disconnection(loginToken, disconnection.deadlineNs(), mark));
-        postponedCancels.submitCancel(session, ControlInputs.encodeDisconnect(session, engine.getLoginNumber(session)));
+        sequencer.appendOwnInput(ControlInputs.encodeDisconnect(session, engine.getLoginNumber(session)));
         LOG.info("session {} did not return within {} ms; canceling its {} orders", session, gracePeriodMs, orderCount);
         return true;
     }

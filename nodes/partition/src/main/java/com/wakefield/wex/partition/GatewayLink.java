@@ -10,7 +10,6 @@ import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.InputTimeDecoder;
 import com.wakefield.wex.protocol.codec.LinkAckEncoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
-import com.wakefield.wex.protocol.codec.MarkInputDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
@@ -89,8 +88,7 @@ final class GatewayLink {
             }
             case InputTimeDecoder.TEMPLATE_ID -> inputReceiver.onInputTime(frame.decode(timeDecoder));
 
-            case LoginInputDecoder.TEMPLATE_ID -> inputReceiver.onLoginInput(frame);
-            case MarkInputDecoder.TEMPLATE_ID -> inputReceiver.onMarkInput(frame);
+            case LoginInputDecoder.TEMPLATE_ID -> inputReceiver.onLoginInput(frame, connection);
             case SeenReportDecoder.TEMPLATE_ID -> inputReceiver.onSeenReport(frame.decode(new SeenReportDecoder()));
             case OpenLinkDecoder.TEMPLATE_ID -> {
                 inputReceiver.onOpenLink(frame.decode(new OpenLinkDecoder()));

@@ -84,7 +84,6 @@ final class GatewayRoutes {
         }
         routesByLinkId.put(openLink.linkId(), new Route(connection, openLink.openNumber(), openLink.firstHop()));
         currentConnections.add(connection);
-        disconnectMonitor.onGatewayConnected();
         if (routesByLinkId.size() >= gatewayCount) {
             disconnectMonitor.onAllGatewaysConnected();
         }

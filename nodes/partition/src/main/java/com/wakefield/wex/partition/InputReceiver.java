@@ -5,13 +5,11 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.Frame;
-import com.wakefield.wex.protocol.LoginInputs;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.InputTimeDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
-import com.wakefield.wex.protocol.codec.MarkInputDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
@@ -19,6 +17,7 @@ import com.wakefield.wex.protocol.codec.SeenReportDecoder;
 import com.wakefield.wex.replication.LostReport;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.replication.log.JournalEnd;
+import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +34,6 @@ final class InputReceiver {
     private final LoginFilter loginFilter;
     private final OrderInputDecoder orderDecoder = new OrderInputDecoder();
     private final LoginInputDecoder loginDecoder = new LoginInputDecoder();
-    private final MarkInputDecoder markDecoder = new MarkInputDecoder();
     private final OrderInputEncoder orderEncoder = new OrderInputEncoder();
     private final Frame orderCopy = new Frame();
     private final UnsafeBuffer orderBuffer = Frame.allocate(orderEncoder);
@@ -101,21 +99,10 @@ final class InputReceiver {
         append(orderCopy);
     }
 
-    void onLoginInput(Frame receivedInput) {
-        Frame input =
-                LoginInputs.addDelay(receivedInput, loop.getNowNs() - Math.min(loop.getNowNs(), expectedArrivalNs));
+    void onLoginInput(Frame input, Connection link) {
         CancelOnDisconnect.checkGracePeriodMs(input.decode(loginDecoder).cancelOnDisconnectMs());
         checkInput(input, loginDecoder.session(), input.getPayloadLength(loginDecoder));
-        long wallClockNs = loop.getClock().getWallClockNs();
-        append(
-                replica.canAppend(epoch)
-                        ? loginFilter.filterInput(input, loginDecoder, loop.getNowNs(), wallClockNs)
-                        : input);
-    }
-
-    void onMarkInput(Frame input) {
-        checkInput(input, input.decode(markDecoder).session(), input.getPayloadLength(markDecoder));
-        append(input);
+        append(replica.canAppend(epoch) ? loginFilter.filterInput(input, loginDecoder, link) : input);
     }
 
     // A malformed input must not be journaled: it would stop every replica, again at each replay.

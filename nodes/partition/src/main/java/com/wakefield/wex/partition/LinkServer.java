@@ -57,7 +57,7 @@ final class LinkServer implements Acceptor {
         this.sequencer = sequencer;
         this.disconnectMonitor = new DisconnectMonitor(loop, replica, sequencer);
         this.stallDetector = new StallDetector(replica);
-        this.loginFilter = new LoginFilter(replica);
+        this.loginFilter = new LoginFilter(replica, disconnectMonitor);
         this.gatewayRoutes = new GatewayRoutes(loop, replica, disconnectMonitor);
         gatewayRoutes.applyConfig(config);
         // An unnoticed wait of a probe would count as distance, which a gateway excuses in its orders too.
@@ -193,7 +193,6 @@ final class LinkServer implements Acceptor {
             if (frame.getType() == OpenLinkDecoder.TEMPLATE_ID) {
                 gatewayRoutes.onOpenLink(connection, frame.decode(new OpenLinkDecoder()));
             }
-            disconnectMonitor.onGatewayFrame(frame);
             link.onFrame(frame);
         }
     }

@@ -1,36 +1,31 @@
 package com.wakefield.wex.partition;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
+import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.LoginFlags;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
+import com.wakefield.wex.protocol.codec.SessionInUseEncoder;
 import com.wakefield.wex.replication.Replica;
-import org.agrona.collections.Int2ObjectHashMap;
+import com.wakefield.wex.transport.Connection;
 
-/** Makes a primary journal without effect a login that another client's has overtaken while it was on its way. */
+/** Makes a primary journal without effect a login that must not take the session from another client. */
 final class LoginFilter {
-    private record Arrival(long loginToken, long clientId, long timeNs) {}
-
     private final Replica<PartitionState> replica;
+    private final DisconnectMonitor disconnectMonitor;
     private final LoginInputEncoder staleEncoder = new LoginInputEncoder();
     private final Frame staleInput = new Frame().wrap(Frame.allocate(staleEncoder), 0);
 
-    /** The last login of each session that arrived while its connection was open. It may not be applied yet. */
-    private final Int2ObjectHashMap<Arrival> arrivalsBySession = new Int2ObjectHashMap<>();
-
-    LoginFilter(Replica<PartitionState> replica) {
+    LoginFilter(Replica<PartitionState> replica, DisconnectMonitor disconnectMonitor) {
         this.replica = replica;
+        this.disconnectMonitor = disconnectMonitor;
     }
 
-    /** Returns {@code input}, which holds {@code login}, or an input with login number 0. */
-    Frame filterInput(Frame input, LoginInputDecoder login, long nowNs, long wallClockNs) {
-        if (followsTakeover(login) || hasSuccessor(login, nowNs, wallClockNs)) {
+    /** Returns {@code input}, which holds {@code login} and came on {@code link}, or an input with login number 0. */
+    Frame filterInput(Frame input, LoginInputDecoder login, Connection link) {
+        if (followsTakeover(login) || refuseIfInUse(login, link)) {
             staleEncoder.session(login.session());
             return staleInput;
-        }
-        if (login.closedAgeMs() == 0 && login.loginNumber() != 0) {
-            arrivalsBySession.put(login.session(), new Arrival(login.loginToken(), login.clientId(), nowNs));
         }
         return input;
     }
@@ -44,23 +39,16 @@ final class LoginFilter {
                 && state.getClientLogins().getFirstLogin(login.session()).clientId() != login.clientId();
     }
 
-    private boolean hasSuccessor(LoginInputDecoder login, long nowNs, long wallClockNs) {
-        if (login.closedAgeMs() == 0) {
+    /** Only the primary knows which logins are connected, so no session status can show this refusal. */
+    private boolean refuseIfInUse(LoginInputDecoder login, Connection link) {
+        if (!LoginFlags.rejectsIfInUse(login.loginFlags())) {
             return false;
         }
-        Arrival arrival = arrivalsBySession.get(login.session());
-        ClientLogins logins = replica.getStateMachine().getClientLogins();
-        return (arrival != null
-                        && arrival.loginToken() != login.loginToken()
-                        && isSuccessor(login, arrival.clientId(), nowNs - arrival.timeNs()))
-                || isSuccessor(
-                        login,
-                        logins.getFirstLogin(login.session()).clientId(),
-                        wallClockNs - logins.getLoginTimestampNs(login.session()));
-    }
-
-    private static boolean isSuccessor(LoginInputDecoder login, long otherClientId, long otherAgeNs) {
-        return (otherClientId != login.clientId() || otherClientId == 0)
-                && otherAgeNs < MILLISECONDS.toNanos(login.closedAgeMs());
+        boolean isInUse = disconnectMonitor.hasOtherClient(login);
+        if (!isInUse && !disconnectMonitor.isAwaitingGateways()) {
+            return false;
+        }
+        link.append(new SessionInUseEncoder()).loginToken(login.loginToken()).isCertain(Booleans.encode(isInUse));
+        return true;
     }
 }

@@ -8,7 +8,6 @@ import com.wakefield.wex.protocol.ReportBatch;
 import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.codec.ContinueInputDecoder;
 import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
-import com.wakefield.wex.protocol.codec.MarkInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.PackedOrdersInputDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
@@ -136,7 +135,6 @@ final class MatcherPipeline implements EntryPipeline, AutoCloseable {
             if (type != PackedOrdersInputDecoder.TEMPLATE_ID
                     && type != OrderInputDecoder.TEMPLATE_ID
                     && type != LinkProgressInputDecoder.TEMPLATE_ID
-                    && type != MarkInputDecoder.TEMPLATE_ID
                     && type != ContinueInputDecoder.TEMPLATE_ID) {
                 return false;
             }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated state of a partition: the matcher, each session's reports, and each gateway link's progress. */
 final class PartitionState implements StateMachine {
-    private static final int SNAPSHOT_VERSION = 4;
+    private static final int SNAPSHOT_VERSION = 5;
     private static final int MIN_SNAPSHOT_VERSION = 3;
     private static final int CLIENT_LOGINS_SNAPSHOT_VERSION = 4;
     private static final int SEALED_REPORT_SNAPSHOT_VERSION = 4;
@@ -171,7 +171,7 @@ final class PartitionState implements StateMachine {
         openBlocks.readFrom(snapshot);
         auditTrail.readFrom(snapshot);
         if (version >= CLIENT_LOGINS_SNAPSHOT_VERSION) {
-            clientLogins.readFrom(snapshot);
+            clientLogins.readFrom(snapshot, version);
             clockSteps.readFrom(snapshot);
         }
         getEngine().readSnapshot(snapshot);
@@ -188,17 +188,15 @@ final class PartitionState implements StateMachine {
             linkInputCount += progressDecoder.linkSequence() - getLinkSequence(progressDecoder.linkId());
             sequencesByLinkId.put(progressDecoder.linkId(), progressDecoder.linkSequence());
         } else if (input.getType() == LoginInputDecoder.TEMPLATE_ID) {
-            onLogin(input.decode(loginDecoder), timestampNs);
+            onLogin(input.decode(loginDecoder));
         } else if (input.getType() == AuditInputDecoder.TEMPLATE_ID) {
             auditTrail.addRecord(timestampNs, input);
         }
     }
 
-    private void onLogin(LoginInputDecoder login, long timestampNs) {
+    private void onLogin(LoginInputDecoder login) {
         if (getEngine().getLoginToken(login.session()) == login.loginToken()) {
-            clientLogins.onLogin(login, timestampNs);
-        } else {
-            clientLogins.onStaleLogin(login, timestampNs);
+            clientLogins.onLogin(login);
         }
         if (listener != null) {
             listener.onLogin(login.session());

@@ -79,6 +79,8 @@ final class ReportSender {
                 .firstLoginNumber(firstLogin.loginNumber())
                 .clientId(firstLogin.clientId())
                 .highestOrderId(engine.getHighestOrderId(session))
+                .highestSequencedOrderId(engine.getHighestSequencedOrderId(session))
+                .cancelOnDisconnectMs(engine.getGracePeriodMs(session))
                 .lastReportSequence(engine.getLastReportSequence(session))
                 .appliedPosition(replica.getAppliedPosition())
                 .endsReplay(Booleans.encode(endsReplay));

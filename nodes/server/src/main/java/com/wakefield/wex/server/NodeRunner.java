@@ -235,7 +235,7 @@ final class NodeRunner {
                         nodeConfig,
                         LogSizes.DEFAULTS,
                         matcherExecutor);
-            case GATEWAY -> new GatewayNode(loop, disk, startConfig, nodeConfig);
+            case GATEWAY -> new GatewayNode(loop, startConfig, nodeConfig);
             case FIX_GATEWAY -> new FixGatewayNode(loop, disk, createStartConditions(), startConfig, nodeConfig);
             case PUBLISHER -> createPublisher(disk);
             case RELAY -> new RelayNode(loop, startConfig, nodeConfig);

@@ -269,7 +269,7 @@ final class ClusterNode extends SupervisedProcess {
                         config,
                         cluster.getParameters().logSizes(),
                         cluster.getParameters().hasMatcherThreads() ? loop.createWorker("matcher")::execute : null);
-            case GATEWAY -> new GatewayNode(loop, getDisk(), clusterConfig, config);
+            case GATEWAY -> new GatewayNode(loop, clusterConfig, config);
             case PUBLISHER -> new PublisherNode(loop, getDisk(), clusterConfig, config);
             case FIX_GATEWAY -> throw new IllegalArgumentException("the tests of wex-fix simulate FIX gateways");
             case RELAY -> new RelayNode(loop, clusterConfig, config);

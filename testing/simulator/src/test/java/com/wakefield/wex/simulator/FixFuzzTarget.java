@@ -153,7 +153,7 @@ final class FixFuzzTarget implements FuzzTarget {
         EventLoop loop = process.getLoop();
         Disk disk = process.getHost().getDisk(nodeConfig.name());
         Node node = switch (nodeConfig.kind()) {
-            case GATEWAY -> new GatewayNode(loop, disk, config, nodeConfig);
+            case GATEWAY -> new GatewayNode(loop, config, nodeConfig);
             case FIX_GATEWAY ->
                 new FixGatewayNode(loop, disk, config, nodeConfig, LOG_SIZES, FixGatewayNode.MAX_CL_ORD_ID_COUNT);
             default -> new ReplicaNode(loop, disk, config, nodeConfig, LOG_SIZES, null);

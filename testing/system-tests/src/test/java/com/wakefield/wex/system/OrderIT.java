@@ -20,7 +20,6 @@ import java.io.File;
 import java.io.IOException;
 import java.time.LocalDate;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class OrderIT extends SystemTestBase {
@@ -79,13 +78,12 @@ class OrderIT extends SystemTestBase {
 
         assertThat(listEvents(follower.readOutput())).hasSize(2);
         // Only a journaled login can end another connection.
-        long retryCount = countRetries(firstOrder) + countRetries(secondOrder);
         assertThat(runWex("journal dump --dir D --name " + primary).lines())
-                .filteredOn(line -> line.contains("login session="))
+                .filteredOn(line -> line.contains("login session=") && !line.endsWith("login_number=0"))
                 .extracting(line -> line.substring(line.indexOf("session=")))
-                .hasSameElementsAs(LongStream.rangeClosed(1, 2 + retryCount)
-                        .mapToObj(number -> "session=1 login_number=" + number)
-                        .toList());
+                .isNotEmpty()
+                .as("only 'wex order enter' logs in")
+                .allMatch(line -> line.matches("session=1 login_number=\\d+ keeps_cancel_on_disconnect"));
     }
 
     @Test

@@ -42,11 +42,14 @@ public final class RawConnection implements RawPeer, ConnectionHandler {
         requireNonNull(connection).setReadEnabled(enabled);
     }
 
+    /** Returns the received frames of {@code type}. */
+    public List<Frame> getFrames(int type) {
+        return frames.stream().filter(frame -> frame.getType() == type).toList();
+    }
+
     /** Returns the received messages of the type that {@code decoderFactory} decodes. */
     public <T extends MessageDecoderFlyweight> List<T> getMessages(Supplier<T> decoderFactory) {
-        int type = decoderFactory.get().sbeTemplateId();
-        return frames.stream()
-                .filter(frame -> frame.getType() == type)
+        return getFrames(decoderFactory.get().sbeTemplateId()).stream()
                 .map(frame -> frame.decode(decoderFactory.get()))
                 .toList();
     }

@@ -236,6 +236,7 @@ final class NativeLink implements ConnectionHandler {
                 .tradingDay(server.getDirectory().getTradingDay())
                 .loginNumber(state.getLoginNumber())
                 .replayStart(ReplayStart.START_OF_DAY)
+                .highestSentOrderId(account.protocol().isTrading() ? state.getNextRequestId() - 1 : 0)
                 .cancelOnDisconnectMs(gracePeriodMs);
         replayingPartitions.set(
                 0, replayEndsByPartition.length, account.protocol().isTrading());

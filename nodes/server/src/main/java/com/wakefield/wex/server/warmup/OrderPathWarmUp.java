@@ -149,7 +149,7 @@ public final class OrderPathWarmUp {
         EventLoop loop = createLoop();
         Disk disk = new FileSystemDisk(directory.resolve(nodeConfig.name()));
         Node node = switch (nodeConfig.kind()) {
-            case GATEWAY -> new GatewayNode(loop, disk, config, nodeConfig);
+            case GATEWAY -> new GatewayNode(loop, config, nodeConfig);
             case FIX_GATEWAY ->
                 new FixGatewayNode(loop, disk, config, nodeConfig, LOG_SIZES, FixGatewayNode.MAX_CL_ORD_ID_COUNT);
             default -> new ReplicaNode(loop, disk, config, nodeConfig, LOG_SIZES, matcherExecutor);

@@ -68,9 +68,7 @@ final class ReferenceMarket {
                 change -> Optional.ofNullable(booksBySymbol.get(change.symbol()))
                         .ifPresent(book -> book.centerPrice = change.referencePrice()));
         addHandler(new SessionRulesInputDecoder(), this::setSessionRules);
-        addHandler(
-                new LoginInputDecoder(),
-                login -> addSession(login.session()).logIn(login.loginNumber(), reporter.rules.version()));
+        addHandler(new LoginInputDecoder(), this::logIn);
         addHandler(new MarkInputDecoder(), this::recordRefusals);
         addHandler(new DisconnectInputDecoder(), this::cancelDisconnected);
         addHandler(
@@ -166,6 +164,14 @@ final class ReferenceMarket {
         if (setMembership(blockedMemberIds, memberId, blocked)) {
             massCancels.startUnrequested(session -> session.belongsTo(memberId), Reason.KILL_SWITCH);
         }
+    }
+
+    private void logIn(LoginInputDecoder login) {
+        ReferenceSession session = addSession(login.session());
+        if (login.loginNumber() > session.loginNumber) {
+            session.highestRefusedOrderId = Math.max(session.highestRefusedOrderId, login.highestSentOrderId());
+        }
+        session.logIn(login.loginNumber(), reporter.rules.version());
     }
 
     private void recordRefusals(MarkInputDecoder mark) {

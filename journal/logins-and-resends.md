@@ -1,0 +1,35 @@
+# Logins and resends without state in the gateways
+
+## The problem
+
+Two promises could not be kept as they were worded.
+
+- A gateway's `BUSY` said that no copy of the order would ever take effect. The gateway gives it because it cannot reach the journal in time, so a later
+  login through another gateway could have the copy accepted (bugs [14](bugs/014-refused-id-on-new-connection.md), 62, 398). The library's own resend could also trade late (397).
+- `LoginAccepted` said that the login's cancel on disconnect applied, also in a partition that was down (bugs [122](bugs/122-login-setting-misses-partition.md), 392, 399, 400).
+
+The third release narrowed both gaps. Gateways journaled marks of their refusals, stored marks and logins in a file, and copied them to each other with estimated ages. That was replication without
+consensus, and each fix of its ordering caused the next bug: 347, 379, 389, 392. The files of bugs 14 and 122 prove that no such scheme closes the gaps.
+
+## The choice
+
+Both promises now rest on what the member already knows.
+
+- **A login names the highest order ID that its client has sent.** The partition raises the session's refused mark to it, so a resent enter or replace gets its first outcome, `DUPLICATE` or `BUSY`.
+  Raising the ordinary mark instead would answer `DUPLICATE` to resent partial and mass cancels. The session status has both marks: by the lower one, a gateway can answer `BUSY` to a resend
+  that it cannot forward, where the higher one would allow only `UNAVAILABLE`.
+- **A login counts where it was confirmed.** `LoginAccepted` lists the other partitions, and each `StreamOpened` states the grace period. A closed login is dropped, or resent without effect if it is in the window.
+
+The first rule had a cost that a test of the drain revealed: a planned disconnection turned the orders in flight into `BUSY`. A draining gateway now sends `StopSending`, and disconnects
+once the member has echoed it, so it has read every order that the next login will name.
+
+## Options that were not taken
+
+| Option | Why not |
+|---|---|
+| Keep journaling marks, without the file and the copies | It protects only a client that omits the field and resends a refused ID, which the protocol has always forbidden, and only some of the time. It costs an input per session and refusal burst exactly when the partition is overloaded |
+| Answer `UNAVAILABLE` at a gateway that is cut off | It guarded against later logins, for which a refusal no longer speaks. It needed a silence threshold and a special case for pauses |
+| Postpone a new primary's cancels until a gateway arrives, so that a connected login can still avert them | It assumes that nothing trades without a gateway, which an auction that runs by the clock breaks. The member is told that the partition has not confirmed |
+| Let the library answer its sent orders itself | Only the partition knows whether the first copy took effect |
+
+One race remains by design: a closed login that already lies in a paused primary's socket can still apply, and fences a successor with a lower number.
