@@ -51,6 +51,10 @@ final class HistoryFormat {
     static final int SEQ_NUM_COUNT_OFFSET = 24;
     static final int MAX_MESSAGE_LENGTH = 128;
 
+    // A history holds only the fields that StreamOpened had in this message version.
+    static final int STREAM_OPENED_VERSION = 3;
+    static final int STREAM_OPENED_LENGTH = StreamOpenedDecoder.cancelOnDisconnectMsEncodingOffset();
+
     static final byte REQUEST = 0;
     static final byte REPORT = 1;
     static final byte STREAM_OPENED = 2;
@@ -97,7 +101,7 @@ final class HistoryFormat {
         return switch (type) {
             case REQUEST -> BODY_OFFSET + RequestDecoder.ENCODED_LENGTH;
             case REPORT -> BODY_OFFSET + ReportDecoder.BLOCK_LENGTH;
-            case STREAM_OPENED -> BODY_OFFSET + StreamOpenedDecoder.BLOCK_LENGTH;
+            case STREAM_OPENED -> BODY_OFFSET + STREAM_OPENED_LENGTH;
             case BOOK -> DIGEST_OFFSET + Long.BYTES;
             case FIX_MESSAGE -> SEQ_NUM_COUNT_OFFSET + Long.BYTES;
             case SUBSCRIPTION, CATCH_UP_ALLOWANCE, FLUSH, STALE_MARK, RECORDER_PAUSED, RETRANSMISSION_DELAY ->

@@ -25,8 +25,8 @@ public final class HistoryReader implements AutoCloseable {
             .wrap(
                     message,
                     HistoryFormat.BODY_OFFSET,
-                    StreamOpenedDecoder.BLOCK_LENGTH,
-                    StreamOpenedDecoder.SCHEMA_VERSION);
+                    HistoryFormat.STREAM_OPENED_LENGTH,
+                    HistoryFormat.STREAM_OPENED_VERSION);
     private UnsafeBuffer block = new UnsafeBuffer();
     private long blockCount;
     private int offset;

@@ -64,7 +64,7 @@ public final class HistoryWriter implements AutoCloseable {
 
     /** Records the start or resumption of a stream, after each login. */
     public void recordStreamOpened(int receivingSession, StreamOpenedDecoder stream, long arrivalTimeNs) {
-        putBody(stream.buffer(), stream.offset(), StreamOpenedDecoder.BLOCK_LENGTH);
+        putBody(stream.buffer(), stream.offset(), HistoryFormat.STREAM_OPENED_LENGTH);
         appendRecord(HistoryFormat.STREAM_OPENED, receivingSession, arrivalTimeNs);
     }
 
