@@ -43,6 +43,7 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <target.directory>target</target.directory>
     <test.log.level>error</test.log.level>
     <!-- A module may compile against a restricted artifact, directly or through others, only if it allows it. -->
     <restricted.artifacts>com.wakefield.wex:*</restricted.artifacts>
@@ -155,6 +156,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${target.directory}</directory>
     <pluginManagement>
       <plugins>
         <plugin>
@@ -191,7 +193,16 @@
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <systemPropertyVariables>
               <org.slf4j.simpleLogger.defaultLogLevel>${test.log.level}</org.slf4j.simpleLogger.defaultLogLevel>
+              <!-- Several forks would share one file of earlier failures. -->
+              <jqwik.database/>
             </systemPropertyVariables>
+          </configuration>
+        </plugin>
+        <plugin>
+          <artifactId>maven-failsafe-plugin</artifactId>
+          <version>3.6.1</version>
+          <configuration>
+            <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
         </plugin>
         <plugin>
@@ -305,6 +316,30 @@
                 <version>12.3.1</version>
               </dependency>
             </dependencies>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+
+    <!-- Tests the classes of the last build and changes none, so that several runs can share them. See ./verify. -->
+    <profile>
+      <id>prebuilt</id>
+      <properties>
+        <exec.skip>true</exec.skip>
+        <maven.main.skip>true</maven.main.skip>
+        <maven.resources.skip>true</maven.resources.skip>
+        <mdep.skip>true</mdep.skip>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>default-testCompile</id>
+                <phase>none</phase>
+              </execution>
+            </executions>
           </plugin>
         </plugins>
       </build>

@@ -45,6 +45,13 @@
 
   <build>
     <plugins>
+      <!-- Two forks could choose the same free ports. -->
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>1</forkCount>
+        </configuration>
+      </plugin>
       <!-- Overwriting a jar in place would crash the nodes that run from it. Unlinking it does not. -->
       <plugin>
         <artifactId>maven-clean-plugin</artifactId>

@@ -66,7 +66,6 @@
       <!-- The tests run cli/target/dist, which exists only from the package phase on. -->
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
-        <version>3.6.1</version>
         <configuration>
           <argLine>--add-opens java.base/jdk.internal.misc=ALL-UNNAMED</argLine>
           <skipITs>${skipTests}</skipITs>
