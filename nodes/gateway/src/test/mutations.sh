@@ -4,7 +4,7 @@
 define_mutation no-resend-after-failover PartitionClient \
   'window.resendAll(link);' ''
 define_mutation busy-for-a-possibly-effective-id SessionRoute \
-  'isUnusedId(request, knownDuplicate) &&' ''
+  'isFinal = isUnusedId(request, knownDuplicate);' 'isFinal = true;'
 define_mutation forward-a-retry-of-a-busy-id RequestRouter \
   'Booleans.encode(knownDuplicate)' 'Booleans.encode(false)'
 define_mutation skip-missed-reports ReportStream \
