@@ -465,3 +465,9 @@ On 9b45613, two of seeds 1 to 100,000 fail. The readings below come from their t
 |---|---|---|
 | 28680 | "OrderKey[session=4, orderId=141] was answered with BUSY and took effect" | [Bug 14](bugs/014-refused-id-on-new-connection.md). Two processes of one session both waited to log in during failovers, with the same unanswered order. One got a gateway's `BUSY` for it. The other superseded it 16 ms later, without that mark, and its copy was accepted. The order took effect once |
 | 33154 | "no progress: partition 0 accepts no order of native-1" | [Bug 4](bugs/004-restart-with-one-replica-down.md). A repair's sync had failed on one replica, which stopped at that file's next sync 5 s later. By then a lasting cut separated the other two, so the set had two failures |
+
+### Seed 33154
+
+The fault model was wrong. The lasting faults promise availability only without another failure, and the simulator waited only for failed syncs that were stalled. But a failed background sync of a segment
+stops its replica at the next sync of the appended bytes, however late. A process in that state is now restarted before the lasting faults begin, one at a time. No check has changed.
+With only this change on d7052dd, the seed restarts that replica at 6,088 ms and passes; without it, it fails as above.

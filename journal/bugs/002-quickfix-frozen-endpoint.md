@@ -1,6 +1,6 @@
 # Bug 2: QuickFIX/J never gets past a frozen first endpoint
 
-Status: open for a frozen container; fixed for a frozen process, process group or event loop.
+Status: a limit for a frozen container; fixed for a frozen process, process group or event loop.
 
 **Found by.** A review of the documented limits against the brief.
 
@@ -21,7 +21,7 @@ fourth second of a SIGSTOP, accepted them 0.2 s after the SIGCONT, and refused t
 | A listen backlog of one or two | It would drop the SYNs of hundreds of members at every failover |
 | `WatchdogSec` in the systemd unit | It kills without knowing the peers. With one node down, that turns a pause into an outage until the third runs (bug 4). It also covers only systemd |
 
-**Still open.** A freeze of the whole container stops the child too, while the kernel keeps running. Then:
+**The limit.** A freeze of the whole container stops the child too, while the kernel keeps running. Then:
 
 - The engine cannot be configured around it. In QuickFIX/J 2.3.1, `pollConnectFuture` resets the address index after every TCP connect, before any byte of FIX or TLS, and reads no
   setting. Any node can be the frozen one, so no order of endpoints helps, and a second session would have its own sequence numbers.
@@ -30,6 +30,6 @@ fourth second of a SIGSTOP, accepted them 0.2 s after the SIGCONT, and refused t
   whatever froze the container, as a health check does.
 
 **Test.** `FixIT.shouldMoveQuickFixPastAFrozenNodeThatServesAgainWhenItResumes` stops the process group, and fails if the child is in it.
-`FixIT.shouldLogOnWithQuickFixWhileItsFirstEndpointIsFrozen`, whose endpoint has no running code at all, stays an expected failure.
+`FixIT.shouldLogOnWithQuickFixOnlyOnceAFrozenFirstEndpointRefusesConnections`, whose endpoint has no running code at all, asserts the limit.
 
 **Cost.** One more process per FIX gateway, with 46 MB resident, of which 25 MB are private. Two system calls a second on its event loop.

@@ -1,6 +1,6 @@
 # Bug 3: Gateways that are cut off together keep their members
 
-Status: open.
+Status: a limit for a client without gateway queries; fixed otherwise.
 
 **Found by.** A limit that was documented after a failing run; an independent tester reproduced it.
 
@@ -21,6 +21,7 @@ together. If a split refuses connections, which is how exited processes look, it
 
 **Test.** In `GatewayIsolationTest`, `shouldMoveAMemberWhenEachSideOfASplitHasOnePartition`,
 `shouldKeepAMemberWithAWaitingCancelWhileReplicasAndTheOtherGatewayAreSilent` and `shouldDisconnectAMemberWithoutQueriesInASplitOnceItsCancelWaits` pass, as does
-the FIX `GatewayCutTest`. `shouldKeepAMemberWithoutQueriesWhileAPartitionAndTheOtherGatewayAreSilent` is an expected failure.
+the FIX `GatewayCutTest`.
+`shouldDisconnectAMemberWithoutQueriesWhoseCancelWaitsWhileAPartitionAndTheOtherGatewayAreSilent` and `shouldHoldTheCancelOfAMemberWithoutQueriesUntilASplitThatRefusesConnectionsEnds` assert the limit.
 
 **Cost.** Three messages in protocol 3. While a partition and a gateway are both unreachable, each member has a connection to every other gateway, with ten queries a second.

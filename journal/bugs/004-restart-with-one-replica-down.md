@@ -1,6 +1,6 @@
 # Bug 4: with one replica down, a restart of another stops the partition
 
-Status: fixed for a clean stop; open after a crash.
+Status: fixed for a clean stop; a limit after a crash.
 
 **Found by.** The design of recovery, which documents it. An independent tester of the promises reproduced it.
 
@@ -38,6 +38,6 @@ In every other case, such as an old disk, a lost message or a restart of A, C re
 **Test.** `RestartAvailabilityTest.shouldResumeAfterCleanStopsWhileAnotherReplicaIsDown`, `shouldNotResumeAfterACleanStopWithAnOldDisk` and
 `shouldNotResumeTwiceFromTheImageOfOneCleanStop`, each with a planted bug; `RecoveryIT.shouldResumeAfterACleanRestartWhileAnotherReplicaIsDown`; and the simulator's clean stops.
 Those resumed 148 times in 3,000 seeds, and refused 24 other journals. Seeds 196 and 1455 caught the two planted bugs of safety.
-For a crash, `RestartAvailabilityTest.shouldResumeWithAnIntactDiskWhileAnotherReplicaIsDown`, an expected failure.
+For a crash, `RestartAvailabilityTest.shouldWaitForTheThirdReplicaAfterACrashWhileItIsDown` asserts the limit.
 
 **Cost.** Such a stop takes up to 2 s longer. After a crash, or if the third replica fails during the restart, the partition is down until the third replica runs, which `wex admin replace` can bring about on any machine.

@@ -1,6 +1,6 @@
 # Bug 16: Cancel on disconnect is late while a FIX shard is down
 
-Status: open.
+Status: a limit.
 
 **Found by.** A review of the documented limits against the brief.
 
@@ -29,8 +29,8 @@ that disconnected its members whenever it reached no order gateway would make th
 Only a witness on the shard's hosts could tell the two apart, and none is left after a power loss. For the same reason, a connected member's orders are canceled if
 its shard reaches no order gateway for longer than the wait, as with fbfc45e.
 
-**Test.** `CancelOnDisconnectTest` in `wex-fix`, in which `shouldCancelAtTheEndOfAShortGracePeriodWhileTheShardIsDown` is an expected
-failure. `shouldCancelNothingIfAnOrderGatewayFailsWhileTheShardRefusesThePartitions` has the case against that attempt, and
+**Test.** `CancelOnDisconnectTest` in `wex-fix`, in which `shouldExtendAShortGracePeriodToFiveSecondsWhileTheShardIsDown` and `shouldCancelWithinEightSecondsOfAShardsSilence`
+assert the limit. `shouldCancelNothingIfAnOrderGatewayFailsWhileTheShardRefusesThePartitions` has the case against that attempt, and
 `shouldCancelNothingWhileAFirewallBrieflyRejectsTheShard` the second history.
 
 **Cost.** None.

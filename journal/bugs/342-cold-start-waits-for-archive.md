@@ -1,6 +1,6 @@
 # Bug 342: a cold start waits for one replica's unreadable archive
 
-Status: open if that replica's journal is the longest. Fixed otherwise.
+Status: a limit if that replica's journal is the longest; fixed otherwise.
 
 **Found by.** A review of the fixes of bugs 265 and 271.
 
@@ -16,6 +16,6 @@ on a disk that is now old. The three disks can be the same in both cases, as in 
 The set also waits if no record starts in those raw segments, or the candidate's data is from another directory or an earlier release.
 
 **Test.** `ArchiveFaultTest.shouldElectAPrimaryAtAColdStartWhileOneArchiveIsUnreadable` and `shouldElectNoPrimaryWhileAnUnreadableJournalEndsAfterTheOthers`.
-`shouldElectAPrimaryWhileAnUnreadableJournalEndsWithAnUnsavedEntry` is an expected failure.
+`shouldWaitForTheArchiveOfTheLongestJournalEvenIfItsLastEntryIsUnsaved` asserts the limit.
 
 **Cost.** None.

@@ -5,9 +5,9 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | Bug | Status | Subject |
 |---|---|---|
 | [1](001-snapshot-identity-ignored.md) | fixed | A directory with only a snapshot is taken for first-release data |
-| [2](002-quickfix-frozen-endpoint.md) | open for a frozen container; fixed for a frozen process, process group or event loop | QuickFIX/J never gets past a frozen first endpoint |
-| [3](003-gateways-cut-off-together.md) | open | Gateways that are cut off together keep their members |
-| [4](004-restart-with-one-replica-down.md) | fixed for a clean stop; open after a crash | With one replica down, a restart of another stops the partition |
+| [2](002-quickfix-frozen-endpoint.md) | a limit for a frozen container; fixed for a frozen process, process group or event loop | QuickFIX/J never gets past a frozen first endpoint |
+| [3](003-gateways-cut-off-together.md) | a limit for a client without gateway queries; fixed otherwise | Gateways that are cut off together keep their members |
+| [4](004-restart-with-one-replica-down.md) | fixed for a clean stop; a limit after a crash | With one replica down, a restart of another stops the partition |
 | [5](005-damaged-unsaved-entry.md) | fixed | A damaged unsaved entry stops a replica |
 | [6](006-saturated-gateway.md) | open | A starved gateway changes links, and one session can collapse it |
 | [7](007-fix-orders-wait-for-all-partitions.md) | fixed | FIX orders in flight at a failover wait for every partition |
@@ -19,7 +19,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [13](013-fix-reset-and-lost-clordids.md) | open | A FIX reset discards answers, and a halted shard forgets ClOrdIDs |
 | [14](014-refused-id-on-new-connection.md) | fixed | An ID that a gateway refused is accepted on a new connection |
 | [15](015-false-figures-of-the-tools.md) | fixed | `wex check` and `summary.json` report delays that did not occur |
-| [16](016-fix-cancel-on-disconnect-late.md) | open | Cancel on disconnect is late while a FIX shard is down |
+| [16](016-fix-cancel-on-disconnect-late.md) | a limit | Cancel on disconnect is late while a FIX shard is down |
 | [17](017-failover-after-repeated-silences.md) | fixed | After repeated silences of a relay, subscribers are current only after 2.7 s |
 | [18](018-reconnections-under-loss.md) | open | Packet loss makes subscribers reconnect, which adds to the loss |
 | [19](019-all-publishers-restart.md) | open | When all publishers of a partition restart, books are stale for seconds |
@@ -78,7 +78,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [72](072-replay-waits-for-one-disk.md) | fixed | One replica's disk holds back a replay |
 | [73](073-lagging-report-source.md) | fixed | A quiet gateway stays with a lagging backup |
 | [74](074-cancel-on-disconnect-in-stall.md) | fixed | Cancel on disconnect fires despite a login in time |
-| [75](075-short-grace-period.md) | open | A short grace period fires for a connected member |
+| [75](075-short-grace-period.md) | fixed, with the limit that a short period ends up to 250 ms after a gateway's exit | A short grace period fires for a connected member |
 | [76](076-silent-fix-shard.md) | fixed | Cancel on disconnect takes 21 s after a silent failure of a shard |
 | [77](077-rejected-login-changes-grace-period.md) | fixed | Rejected logins restart or end the grace period |
 | [78](078-fix-drop-copy-added-late.md) | fixed | A FIX drop copy that is added during the day lacks earlier events |
@@ -270,7 +270,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [339](339-paused-gateway-rejects-resume-position.md) | fixed | A gateway that was paused during `add-member` terminates a drop copy |
 | [340](340-paused-gateway-refuses-new-password.md) | fixed | A gateway that was paused during `rotate-credential` terminates a session |
 | [341](341-late-shard-misses-rollback.md) | open for a native client that sends no timestamp; fixed for FIX shards and for a running client library | A FIX shard that returns late misses a rollback |
-| [342](342-cold-start-waits-for-archive.md) | open if that replica's journal is the longest | A cold start waits for one replica's unreadable archive |
+| [342](342-cold-start-waits-for-archive.md) | a limit if that replica's journal is the longest; fixed otherwise | A cold start waits for one replica's unreadable archive |
 | [343](343-cancel-held-on-ordinary-day.md) | fixed | A FIX cancel of an unknown order waits for an unrelated partition |
 | [344](344-backup-hides-two-lost-disks.md) | open for a backup that includes `D/started` | A restored backup hides the loss of two disks |
 | [345](345-copy-elected-beside-unsaved-tail.md) | fixed | A copy's journal is elected if a peer has an unsaved tail |

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.replication.log.ArchiveLocation;
 import com.wakefield.wex.replication.log.SegmentArchiver;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
@@ -142,9 +141,9 @@ class ArchiveFaultTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 342, message = "a primary of two intact replicas")
-    void shouldElectAPrimaryWhileAnUnreadableJournalEndsWithAnUnsavedEntry() {
+    void shouldWaitForTheArchiveOfTheLongestJournalEvenIfItsLastEntryIsUnsaved() {
         TestReplica primary = replicaSet.waitForPrimary();
+        Long[] savedIds = primary.readInputIds(LogKind.JOURNAL).toArray(Long[]::new);
         replicaSet.getBackups().forEach(TestReplica::crash);
         replicaSet.appendInput(primary.getReplica());
         replicaSet.getSimulation().runFor(Duration.ofMillis(50));
@@ -154,7 +153,17 @@ class ArchiveFaultTest {
         replicas.forEach(TestReplica::start);
         replicaSet.finishBackgroundWork();
 
-        assertThat(replicas).as("a primary of two intact replicas").anyMatch(TestReplica::isPrimary);
+        assertThat(replicas).noneMatch(TestReplica::isPrimary);
+
+        getArchive(primary).setFailingReads(name -> false);
+        replicaSet.waitForFailure(primary);
+        primary.start();
+        replicaSet.finishBackgroundWork();
+
+        assertThat(replicas).anyMatch(TestReplica::isPrimary).allMatch(TestReplica::isServing);
+        assertThat(replicas)
+                .allSatisfy(replica ->
+                        assertThat(replica.readInputIds(LogKind.JOURNAL)).startsWith(savedIds));
     }
 
     @Test

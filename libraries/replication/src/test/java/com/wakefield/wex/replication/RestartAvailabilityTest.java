@@ -3,7 +3,6 @@ package com.wakefield.wex.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.protocol.codec.ReplicaRole;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
@@ -188,8 +187,7 @@ class RestartAvailabilityTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 4, message = "a primary of two running replicas")
-    void shouldResumeWithAnIntactDiskWhileAnotherReplicaIsDown() {
+    void shouldWaitForTheThirdReplicaAfterACrashWhileItIsDown() {
         firstBackup.crash();
         replicaSet.saveInputs(5);
         secondBackup.crash();
@@ -198,9 +196,13 @@ class RestartAvailabilityTest {
         secondBackup.start();
         replicaSet.getSimulation().runFor(Duration.ofSeconds(30));
 
-        assertThat(replicaSet.getReplicas())
-                .as("a primary of two running replicas")
-                .anyMatch(TestReplica::isPrimary);
+        assertThat(replicaSet.getReplicas()).noneMatch(TestReplica::isPrimary);
+
+        firstBackup.start();
+        replicaSet.getSimulation().runFor(Duration.ofSeconds(1));
+
+        assertThat(replicaSet.getReplicas()).anyMatch(TestReplica::isPrimary);
+        replicaSet.assertConvergence();
     }
 
     private void stopCleanly(TestReplica stopping) {

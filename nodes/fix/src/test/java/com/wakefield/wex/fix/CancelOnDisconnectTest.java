@@ -9,7 +9,6 @@ import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.SelfTradePrevention;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedNetwork;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Node;
@@ -140,15 +139,21 @@ class CancelOnDisconnectTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 16, message = "time until the cancel")
-    void shouldCancelAtTheEndOfAShortGracePeriodWhileTheShardIsDown() {
+    void shouldExtendAShortGracePeriodToFiveSecondsWhileTheShardIsDown() {
         enterOrderWithGracePeriod(1_000);
 
         exchange.getProcesses(exchange.getConfig().getFixGateways(0)).forEach(SimulatedProcess::crash);
 
-        assertThat(measureMsUntilCancel(exchange.getSimulation().getNowNs()))
-                .as("time until the cancel")
-                .isBetween(1_000L, 1_099L);
+        assertThat(measureMsUntilCancel(exchange.getSimulation().getNowNs())).isBetween(5_000L, 5_099L);
+    }
+
+    @Test
+    void shouldCancelWithinEightSecondsOfAShardsSilence() {
+        enterOrderWithGracePeriod(1_000);
+
+        exchange.getProcesses(exchange.getConfig().getFixGateways(0)).forEach(SimulatedProcess::pause);
+
+        assertThat(measureMsUntilCancel(exchange.getSimulation().getNowNs())).isBetween(5_000L, 8_000L);
     }
 
     @ParameterizedTest

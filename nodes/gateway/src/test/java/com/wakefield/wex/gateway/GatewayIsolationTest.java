@@ -14,8 +14,8 @@ import com.wakefield.wex.config.Accounts;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.Side;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.RawConnection;
 import com.wakefield.wex.testsupport.SimulatedLink;
 import com.wakefield.wex.testsupport.SimulatedProcess;
@@ -224,15 +224,38 @@ class GatewayIsolationTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 3, message = "the connection is open")
-    void shouldKeepAMemberWithoutQueriesWhileAPartitionAndTheOtherGatewayAreSilent() {
+    void shouldDisconnectAMemberWithoutQueriesWhoseCancelWaitsWhileAPartitionAndTheOtherGatewayAreSilent() {
         PlainMember member = new PlainMember(exchange, 1);
-        pauseOtherGatewayAndReplicas(3);
+        long orderId = member.enterOrder(ACME);
+        List<NodeConfig> silentNodes = pauseOtherGatewayAndReplicas(3);
 
-        member.sendCancel(1, ACME);
+        member.sendCancel(orderId, ACME);
         exchange.runForMs(10_000);
+        assertThat(member.getConnection().getCloseText()).contains("cannot reach partition 0");
 
-        assertThat(member.getConnection().isOpen()).as("the connection is open").isTrue();
+        PlainMember returned = new PlainMember(exchange, 1, 2, 0);
+        returned.sendCancel(orderId, ACME);
+        exchange.runForMs(1_400);
+        assertThat(returned.getConnection().isOpen()).isTrue();
+        silentNodes.forEach(node -> exchange.getProcess(node).resume());
+        exchange.runForMs(1_000);
+        assertThat(returned.getReports()).extracting(ReportDecoder::reportType).contains(CANCELED);
+    }
+
+    @Test
+    void shouldHoldTheCancelOfAMemberWithoutQueriesUntilASplitThatRefusesConnectionsEnds() {
+        PlainMember member = new PlainMember(exchange, 1);
+        long orderId = member.enterOrder(ACME);
+        exchange.runForMs(1_000);
+        splitBetweenPartitions(true);
+        exchange.runForMs(5_000);
+
+        long requestId = member.sendCancel(orderId, ACME);
+        exchange.runForMs(10_000);
+        assertThat(member.getAnswers(requestId)).isEmpty();
+
+        exchange.getSimulation().getNetwork().heal();
+        assertThat(member.waitForAnswer(requestId, 1_000).reportType()).isEqualTo(CANCELED);
     }
 
     @Test

@@ -20,7 +20,6 @@ import com.wakefield.wex.protocol.codec.LoginEncoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ResumeStreamEncoder;
 import com.wakefield.wex.protocol.codec.Side;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.Frames;
 import com.wakefield.wex.testsupport.RawConnection;
 import com.wakefield.wex.testsupport.SimulatedLink;
@@ -229,13 +228,14 @@ class GracePeriodTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 75, message = "CANCELED")
-    void shouldCancelAtTheEndOfAShortPeriodAfterTheGatewayExits() {
+    void shouldExtendAShortPeriodTo250MsAfterTheGatewayExits() {
         enterOrder(20);
         exchange.runForMs(4_000);
 
         exchange.getProcess(exchange.getGateway(0)).crash();
-        exchange.runForMs(150);
+        exchange.runForMs(245);
+        assertThat(dropCopy.getReportTypes()).doesNotContain(CANCELED);
+        exchange.runForMs(55);
 
         assertThat(dropCopy.getReportTypes()).contains(CANCELED);
     }

@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNull;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.replication.log.SegmentArchiver;
 import com.wakefield.wex.testsupport.SimulatedDisk;
+import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.DiskFile;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -19,6 +22,7 @@ final class DiskFaults {
     private final RandomGenerator random;
     private final UndoSchedule undoSchedule;
     private final Map<String, SimulatedDisk.Image> diskImagesByNode = new HashMap<>();
+    private final Set<SimulatedProcess> processesWithFailedSegment = new HashSet<>();
     private long failedSyncStallEndNs;
 
     DiskFaults(RandomGenerator random, UndoSchedule undoSchedule) {
@@ -99,10 +103,14 @@ final class DiskFaults {
     }
 
     /** The replica does not count as damaged: what it has not synced, it must not have counted. */
-    void failNextSync(SimulatedDisk disk) {
+    void failNextSync(ClusterNode node) {
+        SimulatedDisk disk = node.getDisk();
         disk.setFailingSyncs(name -> {
             disk.setFailingSyncs(laterName -> false);
             failedSyncStallEndNs = Math.max(failedSyncStallEndNs, disk.getStallEndNs());
+            if (name.endsWith(".log") && node.isRunning()) {
+                processesWithFailedSegment.add(node.getProcess());
+            }
             return true;
         });
         undoSchedule.add(() -> disk.setFailingSyncs(name -> false));
@@ -111,6 +119,11 @@ final class DiskFaults {
     /** Returns the latest end of a stall that delays the error of a failed sync. */
     long getFailedSyncStallEndNs() {
         return failedSyncStallEndNs;
+    }
+
+    /** Returns whether {@code node} may yet stop for a failed background sync, at its own next sync of that segment. */
+    boolean hasPendingStop(ClusterNode node) {
+        return node.isRunning() && processesWithFailedSegment.contains(node.getProcess());
     }
 
     void failArchive(SimulatedDisk disk) {

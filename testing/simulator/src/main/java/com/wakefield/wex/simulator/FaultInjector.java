@@ -71,7 +71,7 @@ final class FaultInjector {
             case DELETED_FILES -> diskFaults.deleteFiles((ClusterNode) target);
             case STALLED_SYNCS -> ((ClusterNode) target).getDisk().stallSyncs(30 * drawLatencyNs());
             case BLOCKED_WRITES -> ((ClusterNode) target).getDisk().stallWrites(30 * drawLatencyNs());
-            case FAILED_SYNC -> diskFaults.failNextSync(((ClusterNode) target).getDisk());
+            case FAILED_SYNC -> diskFaults.failNextSync((ClusterNode) target);
             case FAILED_ARCHIVE -> diskFaults.failArchive(((ClusterNode) target).getDisk());
             case SLOW_WORKERS -> slowDownWorkers(target.getProcess());
             case FAILOVER ->
@@ -105,11 +105,21 @@ final class FaultInjector {
                 .forEach(process -> process.setExitListener(() -> simulation.schedule(0, process::start)));
     }
 
-    /** Waits for the failed syncs that are still stalled. Their error stops a replica, which is one more failure. */
+    /**
+     * Completes the failed syncs. Their error stops a replica, which is one more failure, but only at the end of a
+     * stall or at a later sync of the segment.
+     */
     void waitForFailedSyncs() {
         long remainingNs = diskFaults.getFailedSyncStallEndNs() - simulation.getNowNs();
         if (remainingNs > 0) {
             simulation.runFor(Duration.ofNanos(remainingNs + MAX_LATENCY_NS));
+        }
+        for (ClusterNode node : cluster.getNodes()) {
+            if (diskFaults.hasPendingStop(node)) {
+                RunLog.record(node.getName(), "restarted: a sync of a segment has failed");
+                node.crash();
+                exchange.waitUntilRecovered();
+            }
         }
     }
 
