@@ -6,8 +6,8 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.HashSet;
+import java.util.Set;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -20,8 +20,8 @@ final class ExpectedResults {
     private final ReferenceExchange exchange = new ReferenceExchange(this::onExpectedReport);
     private final Frame input = new Frame();
     private final Long2LongHashMap lastReportSequencesBySession = new Long2LongHashMap(0);
-    private final Map<OrderKey, Long> effectiveRequestIds = new HashMap<>();
-    private final Map<OrderKey, Long> busyRequestIds = new HashMap<>();
+    private final Set<OrderKey> effectiveOrders = new HashSet<>();
+    private final Set<OrderKey> busyOrders = new HashSet<>();
 
     void applyEntry(LogRecord entry) {
         entry.forEachInput(input, exchange);
@@ -52,10 +52,10 @@ final class ExpectedResults {
         }
     }
 
-    /** BUSY covers every copy that its receiver has sent, which are those up to {@code lastSentRequestId}. */
-    void checkBusyReport(ReportDecoder report, long lastSentRequestId) {
+    /** Each login names the IDs of all earlier clients, so BUSY covers every copy, also those sent later. */
+    void checkBusyReport(ReportDecoder report) {
         OrderKey key = new OrderKey(report.session(), report.orderId());
-        busyRequestIds.merge(key, lastSentRequestId, Math::max);
+        busyOrders.add(key);
         checkBusyIsFinal(key);
     }
 
@@ -63,18 +63,15 @@ final class ExpectedResults {
         lastReportSequencesBySession.put(report.session(), report.reportSequence());
         if (report.reportType() == ReportType.ACCEPTED || report.reportType() == ReportType.REPLACED) {
             OrderKey key = new OrderKey(report.session(), report.orderId());
-            if (effectiveRequestIds.put(key, report.requestId()) != null) {
+            if (!effectiveOrders.add(key)) {
                 throw new AssertionError(key + " took effect twice");
             }
             checkBusyIsFinal(key);
         }
     }
 
-    /** Request IDs increase across the clients of a session. */
     private void checkBusyIsFinal(OrderKey key) {
-        Long effectiveRequestId = effectiveRequestIds.get(key);
-        Long busyRequestId = busyRequestIds.get(key);
-        if (effectiveRequestId != null && busyRequestId != null && effectiveRequestId <= busyRequestId) {
+        if (effectiveOrders.contains(key) && busyOrders.contains(key)) {
             throw new AssertionError(key + " was answered with BUSY and took effect");
         }
     }

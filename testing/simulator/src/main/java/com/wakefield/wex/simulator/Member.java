@@ -25,6 +25,7 @@ final class Member extends SupervisedProcess {
     private final RequestGenerator generator;
     private final List<RecordedSession> sessions = new ArrayList<>();
     private final long[] lastAcceptedOrderIds;
+    private long highestSentOrderId;
     private @Nullable SimulatedProcess sessionProcess;
     private ReportListener reportListener = report -> {};
 
@@ -58,6 +59,7 @@ final class Member extends SupervisedProcess {
     void send(RequestDecoder request) {
         if (hasSession()) {
             RecordedSession session = getNewestSession();
+            highestSentOrderId = Math.max(highestSentOrderId, request.orderId());
             getProcess().execute(() -> session.send(request));
         }
     }
@@ -90,11 +92,12 @@ final class Member extends SupervisedProcess {
         }
         boolean resumes = !sessions.isEmpty() && random.nextBoolean();
         SessionOptions options = new SessionOptions(
-                cluster.drawEndpoints(NodeKind.GATEWAY, Service.ORDER),
-                account.credentials(),
-                cluster.getDay().tradingDay(),
-                random.nextInt(4) == 0 ? ReplayStart.LOGIN : ReplayStart.START_OF_DAY,
-                resumes ? getNewestSession().getSession().getStreamPositions() : List.of());
+                        cluster.drawEndpoints(NodeKind.GATEWAY, Service.ORDER),
+                        account.credentials(),
+                        cluster.getDay().tradingDay(),
+                        random.nextInt(4) == 0 ? ReplayStart.LOGIN : ReplayStart.START_OF_DAY,
+                        resumes ? getNewestSession().getSession().getStreamPositions() : List.of())
+                .withHighestSentOrderId(highestSentOrderId);
         String historyName = getName() + "#" + sessions.size();
         sessions.add(new RecordedSession(cluster, process, historyName, account.session(), options, this::onReport));
         sessionProcess = process;
@@ -109,11 +112,10 @@ final class Member extends SupervisedProcess {
         return sessions.get(sessions.size() - 1);
     }
 
-    private RecordedSession getSender(ReportDecoder answer) {
-        return sessions.stream()
-                .filter(session -> session.hasSent(answer.requestId()))
-                .findAny()
-                .orElseThrow(() -> new AssertionError("no client of the session sent the request of " + answer));
+    private void checkWasSent(ReportDecoder answer) {
+        if (sessions.stream().noneMatch(session -> session.hasSent(answer.requestId()))) {
+            throw new AssertionError("no client of the session sent the request of " + answer);
+        }
     }
 
     private boolean isEndOfStream(StreamPosition position) {
@@ -125,9 +127,9 @@ final class Member extends SupervisedProcess {
         ExpectedResults expected = cluster.getMonitor(report.partition()).getExpectedResults();
         expected.checkReceivedReport(report);
         if (report.session() == account.session() && report.requestId() != 0) {
-            RecordedSession sender = getSender(report);
+            checkWasSent(report);
             if (report.reportType() == ReportType.BUSY) {
-                expected.checkBusyReport(report, sender.getSession().getNextRequestId() - 1);
+                expected.checkBusyReport(report);
             }
         }
         RunLog.count(report.reportType().name());
