@@ -1,6 +1,6 @@
 # Bug 391: stalled reads of other sessions withhold reports that are in memory
 
-Status: open.
+Status: fixed.
 
 **Found by.** An independent tester of the fix of bug 380.
 
@@ -9,8 +9,8 @@ neither those nor later answers until the stall ended. Nothing was lost, and up-
 
 **Cause.** `ReportReplayer` looks only at the replay that lacks the fewest reports. While one read is in progress, a second replay that needs the disk stays first, and blocks all longer ones.
 
-**Attempts.** None. A replay that needs the disk could wait in a second queue until the current read ends.
+**Fix.** A replay that needs the disk waits in a second queue until the current read ends, so the others continue from memory.
 
-**Test.** `StalledReplayTest.shouldReplayFromMemoryBehindTwoStalledReplays`, an expected failure. The case with one stalled replay passes.
+**Test.** `StalledReplayTest.shouldReplayFromMemoryBehindTwoStalledReplays`.
 
 **Cost.** None.

@@ -318,7 +318,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [388](388-crash-inside-a-truncation.md) | fixed | A crash inside a truncation makes the journal count as damaged |
 | [389](389-login-copy-dated-early.md) | fixed | Over a slow link, the last login's copy is dated too early and discarded |
 | [390](390-earlier-release-backup.md) | fixed | A backup from before the upgrade hides a loss |
-| [391](391-replay-behind-stalled-read.md) | open | Stalled reads of other sessions withhold reports that are in memory |
+| [391](391-replay-behind-stalled-read.md) | fixed | Stalled reads of other sessions withhold reports that are in memory |
 | [392](392-login-copy-dated-late.md) | fixed | Over a slow link, an earlier login's copy is dated too late and replaces the last login |
 | [397](397-resend-trades-late.md) | fixed | The library's resend of an order trades late |
 | [398](398-busy-precedes-its-mark.md) | fixed | A gateway dies between a BUSY and its mark |

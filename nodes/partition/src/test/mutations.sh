@@ -10,6 +10,9 @@ test=gateway.SessionInUseTest#shouldRejectTheLoginWhileAnotherClientIsConnected 
 test=gateway.SessionInUseTest#shouldWaitUntilANewPrimaryKnowsTheLoginsOfAllGateways \
   define_mutation displace-a-client-that-a-new-primary-does-not-know LoginFilter \
   ' && !disconnectMonitor.isAwaitingGateways()' ''
+test=gateway.StalledReplayTest#shouldReplayFromMemoryBehindTwoStalledReplays \
+  define_mutation block-replays-behind-a-stalled-read ReportReplayer \
+  'if (loading) {' 'if (loading) { if (!replays.isEmpty()) { return false; }'
 
 # Overload
 define_mutation sequence-old-orders InputReceiver \

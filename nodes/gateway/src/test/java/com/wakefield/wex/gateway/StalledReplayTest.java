@@ -10,7 +10,6 @@ import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.SettingsTable;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.Side;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -51,7 +50,6 @@ class StalledReplayTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 391, message = "the reports from the open block")
     void shouldReplayFromMemoryBehindTwoStalledReplays() {
         assertReplayFromMemory(2);
     }

@@ -15,7 +15,9 @@ import com.wakefield.wex.replication.log.RecordBuffer;
 import com.wakefield.wex.replication.log.SegmentFiles;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.function.IntConsumer;
@@ -45,6 +47,10 @@ final class ReportReplayer {
     private final IntConsumer endListener;
     private final PriorityQueue<Replay> replays =
             new PriorityQueue<>(Comparator.comparingLong(replay -> replay.missingReportCount));
+
+    /** The replays that need the disk while another one's read is in progress. */
+    private final List<Replay> blockedReplays = new ArrayList<>();
+
     private final IntHashSet pacedSessions = new IntHashSet();
     /** By session, the loaded blocks that its last batch had no room for. */
     private final Int2ObjectHashMap<BlockRange> unsentRanges = new Int2ObjectHashMap<>();
@@ -60,7 +66,6 @@ final class ReportReplayer {
         private final long firstSequence;
         private final long missingReportCount;
         private @Nullable BlockRange range;
-        private boolean uncached;
         private int remainingBlockCount = Integer.MAX_VALUE;
 
         Replay(int session, long firstSequence, long missingReportCount) {
@@ -116,6 +121,7 @@ final class ReportReplayer {
 
     void cancelReplays(int session) {
         replays.removeIf(replay -> replay.session == session);
+        blockedReplays.removeIf(replay -> replay.session == session);
         pacedSessions.remove(session);
         unsentRanges.remove(session);
         if (loadingReplay != null && loadingReplay.session == session) {
@@ -167,9 +173,6 @@ final class ReportReplayer {
     }
 
     private boolean loadBlocks(Replay replay) {
-        if (loading && replay.uncached) {
-            return false;
-        }
         OutputLog log = replica.getOutputLog();
         BlockRange range =
                 replica.getDrainedStateMachine().getReports(replay.session).findBlocks(replay.firstSequence);
@@ -178,9 +181,9 @@ final class ReportReplayer {
             replay.range = range;
             return true;
         }
-        replay.uncached = true;
         if (loading) {
-            return false;
+            blockedReplays.add(replays.remove());
+            return true;
         }
         loadingReplay = replays.remove();
         loading = true;
@@ -197,6 +200,8 @@ final class ReportReplayer {
 
     private void onLoaded(Replay replay, BlockRange range, boolean complete) {
         loading = false;
+        replays.addAll(blockedReplays);
+        blockedReplays.clear();
         if (replay != loadingReplay) {
             return;
         }
