@@ -179,6 +179,6 @@
     <field name="msgType" id="11" type="char"/>
     <field name="subtype" id="12" type="char" description="ExecType, CxlRejResponseTo or MassCancelRequestType."/>
     <field name="reason" id="13" type="uint8"/>
-    <field name="liquidity" id="14" type="uint8"/>
+    <field name="liquidity" id="14" type="uint8" description="In a mass cancel report, 1 if any refusal has tag 532."/>
   </sbe:message>
 </sbe:messageSchema>

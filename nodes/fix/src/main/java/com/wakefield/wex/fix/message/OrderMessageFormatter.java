@@ -139,12 +139,10 @@ final class OrderMessageFormatter {
                 FIX44Tags.MassCancelResponse,
                 stored.reason() == 0 ? requestType : MassCancelResponseValues.CancelRequestRejected);
         // The standard types this field as one character, so engines that validate refuse its value 99 (other).
-        if (stored.reason() != 0) {
-            writer.addString(
-                    FIX44Tags.MassCancelRejectReason,
-                    stored.reason() == Reason.UNKNOWN_SYMBOL.value()
-                            ? MassCancelRejectReasonValues.InvalidOrUnknownSecurity
-                            : MassCancelRejectReasonValues.MassCancelNotSupported);
+        if (stored.reason() == Reason.UNKNOWN_SYMBOL.value()) {
+            writer.addString(FIX44Tags.MassCancelRejectReason, MassCancelRejectReasonValues.InvalidOrUnknownSecurity);
+        } else if (stored.reason() != 0 && stored.liquidity() != 0) {
+            writer.addString(FIX44Tags.MassCancelRejectReason, MassCancelRejectReasonValues.MassCancelNotSupported);
         }
         writer.addInteger(FIX44Tags.TotalAffectedOrders, stored.lastQuantity());
         if (order.symbol() != Symbols.ALL) {

@@ -167,7 +167,7 @@ final class RequestProcessor {
                         ? MassCancelRequestTypeValues.CancelAllOrders
                         : MassCancelRequestTypeValues.CancelOrdersForASecurity);
         ClOrdIds.copyId(input, message.order().symbol(symbol).side(input.side()));
-        return message;
+        return message.liquidity((short) (state.getFormat().isBefore(FixFormat.V5) ? 0 : 1));
     }
 
     /**
