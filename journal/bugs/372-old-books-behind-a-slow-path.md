@@ -1,6 +1,6 @@
 # Bug 372: books behind a slow relay or link are old without a stale mark
 
-Status: fixed. A slow connection to the subscriber itself remains, under [bug 124](124-late-books-in-a-surge.md).
+Status: fixed. [Confirmations on the reader's clock](../feed-freshness.md) have since replaced the mechanism below, and cover the last hop too.
 
 **Found by.** The search for the cause of bug 124's unmarked books, with slow nodes and links in simulation.
 

@@ -1,6 +1,6 @@
 # Bug 377: a relay that returns to a lagging parent serves frozen books
 
-Status: open for the choice of the parent. The books are now marked.
+Status: fixed.
 
 **Found by.** An independent tester of the fix of [bug 372](372-old-books-behind-a-slow-path.md).
 
@@ -9,11 +9,9 @@ unmarked books for the whole delay.
 
 **Cause.** A parent withholds books that are older than its child's, and so their marks too. Its replies to the child's probes still confirmed them.
 
-**Fix.** A book that the new parent has not replaced is marked when the last confirmation of the old parent is a second old.
+**Fix.** A new parent's confirmations count only once it has replaced or marked every book. A status now has the server's lag, so a child returns only to a fresh parent, and
+the readers of a lagging one [move gradually](../feed-freshness.md). The first fix only marked the books, and left the readers where they were.
 
-**What remains.** A lagging relay stays ready, so its children and subscribers stay or return, with stale books, although another relay is current. Reporting the lag as a missing partition
-would move them. In a surge it would also move a whole relay's subscribers to a sibling that is about as loaded, and that could not be measured at scale. It was not built.
-
-**Test.** `StaleMarkTest.shouldMarkBooksStaleThatALaggingNewParentCannotReplace`. `shouldNotReturnToALaggingParent` is an expected failure.
+**Test.** `StaleMarkTest.shouldMarkBooksStaleThatALaggingNewParentCannotReplace` and `shouldNotReturnToALaggingParent`; `FreshnessTest`.
 
 **Cost.** None.

@@ -127,7 +127,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [121](121-empty-positions-skip-day.md) | fixed | Stored positions lose that a day is unread |
 | [122](122-login-setting-misses-partition.md) | fixed | A login's grace period never reaches a partition that was down |
 | [123](123-failover-journals-unpublished-session.md) | fixed | A failover journals an unpublished session |
-| [124](124-late-books-in-a-surge.md) | open | Three books were late in a surge without faults |
+| [124](124-late-books-in-a-surge.md) | fixed | Three books were late in a surge without faults |
 | [125](125-fix-logon-wrong-clock.md) | fixed | A Logon with a wrong SendingTime is closed without a message |
 | [200](200-export-uses-unpublished-names.md) | fixed | `close` exports names from an unpublished edit |
 | [201](201-recovery-on-a-stale-host.md) | fixed | A host that missed `next-day` proposes the previous day's journal |
@@ -304,7 +304,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [374](374-recovery-after-a-shards-halt.md) | fixed | After a FIX shard has halted a restored partition, the recovery hides the lost reports |
 | [375](375-resumed-feed-node-has-old-passwords.md) | fixed | A resumed publisher or relay authenticates with old passwords |
 | [376](376-clean-stop-beside-a-recovering-peer.md) | fixed | One cut link and two clean restarts stop a partition |
-| [377](377-return-to-a-lagging-parent.md) | open for the choice of the parent | A relay that returns to a lagging parent serves frozen books |
+| [377](377-return-to-a-lagging-parent.md) | fixed | A relay that returns to a lagging parent serves frozen books |
 | [378](378-publisher-beside-a-delayed-backup.md) | fixed | A publisher beside a delayed backup stays current with old books |
 | [379](379-delayed-login-copy.md) | fixed | A delayed copy of an earlier login replaces the last login's grace period |
 | [380](380-stalled-archive-blocks-resume.md) | fixed | A stalled archive withholds the live reports of a session that resumes |

@@ -18,3 +18,12 @@ define_mutation renumber-itch-after-a-checkpoint ItchLog \
 test=marketdata.FeedFailoverTest#shouldLeaveAParentThatGetsNoSubscriptions \
   define_mutation serve-a-silent-child-relay ChildLink \
   'loop.getNowNs() - connection.getLastFrameNs() < ParentLink.FAILOVER.silenceTimeoutNs()' 'true'
+
+# Freshness
+test=marketdata.SlowPathTest#shouldAddUpTheDelaysOfTwoTiers \
+  define_mutation confirm-without-the-upstream-age ParentLink 'Math.min(nowNs, confirmedNs)' 'nowNs'
+test=marketdata.SlowPathTest#shouldMarkBooksWhileTheSubscribersOwnLinkIsSlow \
+  define_mutation confirm-an-unfinished-pass ProbeEcho ' && passRemainingCount == 0' ''
+test=marketdata.FreshnessTest#shouldStayWhileTheOtherRelayIsNotClearlyFresher \
+  define_mutation move-to-a-barely-fresher-relay FeedConnector \
+  'roundTripNs < MoveSchedule.RECOVERY_LAG_NS' 'roundTripNs < MoveSchedule.MAX_LAG_NS'

@@ -18,6 +18,7 @@
     <field name="missingLength" id="4" type="OptionalUint8" sinceVersion="3"
       description="This many bytes of the payload are a bitmap of the partitions that the server lacks; 0 if unknown.
         The rest is a bitmap of the partitions that the client uses, if the move depends on them."/>
+    <field name="lagMs" id="5" type="OptionalUint16" sinceVersion="4" description="As in BookConfirmation."/>
   </sbe:message>
 
   <sbe:message name="OpenFeed" id="101" description="The subscriber's first message.">
@@ -55,6 +56,22 @@
     <field name="position" id="1" type="int64" description="Copied from the FeedPing."/>
   </sbe:message>
 
+  <sbe:message name="BookAgeProbe" id="113" sinceVersion="3"
+    description="From a reader. It asks for confirmations, and tells the server the clock to state them in.">
+    <field name="timeNs" id="1" type="int64" description="The reader's monotonic clock as it sends this."/>
+  </sbe:message>
+
+  <sbe:message name="BookConfirmation" id="114" sinceVersion="3" description="From the server, after the changed books.">
+    <field name="timeNs" id="1" type="int64"
+      description="On the reader's clock. Each unmarked book of this connection has every event saved before it."/>
+    <field name="lagMs" id="2" type="OptionalUint16" sinceVersion="4"
+      description="The age of the server's slowest responsive upstream, whether or not its books are marked."/>
+  </sbe:message>
+
+  <sbe:message name="UpdateTime" id="117" sinceVersion="4" description="From the server, before a subscriber's updates.">
+    <field name="timeNs" id="1" type="int64" description="Like BookConfirmation's, but only for the following updates."/>
+  </sbe:message>
+
   <!-- The remaining messages are for the link between a relay and its parent. Type 108 is retired. -->
 
   <sbe:message name="OpenRelayLink" id="109" description="A relay's first message, instead of OpenFeed."/>
@@ -73,14 +90,5 @@
   <sbe:message name="BookDifferences" id="112" description="From the parent; see DifferenceBatch.java.">
     <field name="checksum" id="1" type="int32" description="CRC-32C of the rest of the message."/>
     <field name="bookCount" id="2" type="uint8"/>
-  </sbe:message>
-
-  <sbe:message name="BookAgeProbe" id="113" sinceVersion="3" description="From a relay, as its heartbeat.">
-    <field name="timeNs" id="1" type="int64" description="On the relay's monotonic clock."/>
-  </sbe:message>
-
-  <sbe:message name="BookAgeReply" id="114" sinceVersion="3"
-    description="From the parent, after all changes that it had when a BookAgeProbe arrived. Not every probe gets one.">
-    <field name="timeNs" id="1" type="int64" description="That of the probe, less the age of the parent's own books."/>
   </sbe:message>
 </sbe:messageSchema>

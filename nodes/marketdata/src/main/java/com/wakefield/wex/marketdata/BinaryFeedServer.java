@@ -20,6 +20,7 @@ import com.wakefield.wex.marketdata.link.ParentLink;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.ProtocolVersion;
+import com.wakefield.wex.protocol.codec.BookAgeProbeDecoder;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.FeedPingDecoder;
 import com.wakefield.wex.protocol.codec.FeedPongDecoder;
@@ -45,7 +46,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -76,17 +76,17 @@ final class BinaryFeedServer implements Acceptor {
     private final Network.Listener listener;
     private final Timer heartbeatTimer;
     private final FeedPongDecoder pongDecoder = new FeedPongDecoder();
+    private final BookAgeProbeDecoder probeDecoder = new BookAgeProbeDecoder();
     private int firstCheckedIndex;
     private Readiness readiness = Readiness.STARTING;
     private @Nullable Readiness directReadiness;
     private Set<String> childRelayNames = Set.of();
 
-    BinaryFeedServer(
-            EventLoop loop, ClusterConfig cluster, Endpoint endpoint, Conflator conflator, LongSupplier bookAgeNs) {
+    BinaryFeedServer(EventLoop loop, ClusterConfig cluster, Endpoint endpoint, Conflator conflator) {
         this.loop = loop;
         this.conflator = conflator;
         this.frames = new BookFrames(conflator.getTopics());
-        this.childLinks = new ChildLinks(loop, conflator, bookAgeNs);
+        this.childLinks = new ChildLinks(loop, conflator);
         this.tradingDay = cluster.tradingDay();
         this.clusterSecret = cluster.clusterSecret();
         this.heartbeatTimer = loop.createTimer(this::sendHeartbeats);
@@ -249,6 +249,16 @@ final class BinaryFeedServer implements Acceptor {
         }
 
         @Override
+        public void sendUpdateTime(long timeNs) {
+            frames.appendUpdateTime(timeNs);
+        }
+
+        @Override
+        public void sendConfirmation(long timeNs) {
+            frames.appendConfirmation(timeNs, conflator.getLagMs());
+        }
+
+        @Override
         public void sendPing(long position) {
             frames.appendPing(position);
         }
@@ -292,8 +302,8 @@ final class BinaryFeedServer implements Acceptor {
                     directReadiness != null && account == null && !childRelayNames.contains(username)
                             ? directReadiness
                             : readiness;
-            DirectBuffer status =
-                    reportedReadiness.encodeStatus(tradingDay, usedPartitions, connection.getProtocolVersion());
+            DirectBuffer status = reportedReadiness.encodeStatus(
+                    tradingDay, usedPartitions, conflator.getLagMs(), connection.getProtocolVersion());
             connection.appendFrames(status, 0, status.capacity());
             postponeHeartbeat();
         }
@@ -302,7 +312,9 @@ final class BinaryFeedServer implements Acceptor {
             if (session != null) {
                 session.runOverdueRound();
             }
-            if (loop.getNowNs() >= heartbeatDueNs && isResponsive()) {
+            if (loop.getNowNs() >= heartbeatDueNs
+                    && isResponsive()
+                    && (session == null || !session.trySendConfirmation())) {
                 connection.appendHeartbeat();
                 postponeHeartbeat();
             }
@@ -333,6 +345,8 @@ final class BinaryFeedServer implements Acceptor {
             switch (frame.getType()) {
                 case FeedPongDecoder.TEMPLATE_ID ->
                     target.onPong(frame.decode(pongDecoder).position());
+                case BookAgeProbeDecoder.TEMPLATE_ID ->
+                    target.onProbe(frame.decode(probeDecoder).timeNs());
                 case FeedPingDecoder.TEMPLATE_ID -> {
                     connection
                             .append(new FeedPongEncoder())

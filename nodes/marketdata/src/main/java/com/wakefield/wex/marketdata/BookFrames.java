@@ -7,12 +7,15 @@ import com.wakefield.wex.marketdata.conflation.BookTopics;
 import com.wakefield.wex.marketdata.conflation.EncodingCache;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.BookConfirmationEncoder;
 import com.wakefield.wex.protocol.codec.BookUpdateEncoder;
 import com.wakefield.wex.protocol.codec.FeedPingEncoder;
+import com.wakefield.wex.protocol.codec.UpdateTimeEncoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.OutputBuffer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** The {@code BookUpdate} frames of a node's topics, shared by its subscribers. */
 final class BookFrames {
@@ -23,6 +26,8 @@ final class BookFrames {
     private final BookCodec codec = new BookCodec();
     private final BookUpdateEncoder updateEncoder = new BookUpdateEncoder();
     private final FeedPingEncoder pingEncoder = new FeedPingEncoder();
+    private final UpdateTimeEncoder updateTimeEncoder = new UpdateTimeEncoder();
+    private final BookConfirmationEncoder confirmationEncoder = new BookConfirmationEncoder();
     private final byte[] frameBytes = new byte[PAYLOAD_OFFSET + BookCodec.MAX_LENGTH];
     private final UnsafeBuffer frame = new UnsafeBuffer();
 
@@ -51,8 +56,15 @@ final class BookFrames {
     }
 
     void appendPing(long position) {
-        int offset = output.claim(Frame.HEADER_LENGTH + FeedPingEncoder.BLOCK_LENGTH);
-        Frame.encode(pingEncoder, output.getBuffer(), offset, 0).position(position);
+        appendMessage(pingEncoder).position(position);
+    }
+
+    void appendUpdateTime(long timeNs) {
+        appendMessage(updateTimeEncoder).timeNs(timeNs);
+    }
+
+    void appendConfirmation(long timeNs, int lagMs) {
+        appendMessage(confirmationEncoder).timeNs(timeNs).lagMs(lagMs);
     }
 
     /** Writes the appended frames to {@code connection}, and returns whether there were any. */
@@ -62,6 +74,11 @@ final class BookFrames {
             connection.sendFrames(output);
         }
         return hasOutput;
+    }
+
+    private <T extends MessageEncoderFlyweight> T appendMessage(T encoder) {
+        int offset = output.claim(Frame.HEADER_LENGTH + encoder.sbeBlockLength());
+        return Frame.encode(encoder, output.getBuffer(), offset, 0);
     }
 
     private DirectBuffer encodeFrame(long symbol, Book book) {

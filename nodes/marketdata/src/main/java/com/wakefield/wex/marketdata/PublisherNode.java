@@ -74,7 +74,7 @@ public final class PublisherNode implements ManagedNode {
                 .map(loop.getIoScheduler()::createPacedDisk)
                 .toList());
         checkpointer = new Checkpointer(loop, disk, cluster, node, checkpoint, itchFeed, failures);
-        feedServer = new BinaryFeedServer(loop, cluster, node.getEndpoint(Service.FEED), books.getConflator(), () -> 0);
+        feedServer = new BinaryFeedServer(loop, cluster, node.getEndpoint(Service.FEED), books.getConflator());
         readinessMonitor = new ReadinessMonitor(loop, cluster, node, this::onReadiness);
         drain = new ClientDrain(loop);
         recoveryNumber = Recoveries.getRecoveryNumber(start.epoch());

@@ -6,8 +6,9 @@ import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.FeedStatusEncoder;
 import java.nio.ByteBuffer;
-import java.util.function.Consumer;
+import java.nio.ByteOrder;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,23 +40,26 @@ public record Readiness(PartitionSet missingPartitions, PartitionSet siblingMiss
     }
 
     /** Returns the {@code FeedStatus} frame for a client of {@code usedPartitions}. */
-    DirectBuffer encodeStatus(int tradingDay, PartitionSet usedPartitions, int protocolVersion) {
-        FeedStatusEncoder encoder = new FeedStatusEncoder();
-        Consumer<FeedStatusEncoder> fieldWriter = status -> status.tradingDay(tradingDay)
-                .ready(Booleans.encode(missingPartitions.isEmpty()))
-                .localOutage(Booleans.encode(shouldMove(usedPartitions)));
-        if (protocolVersion < FeedStatusEncoder.missingLengthSinceVersion()) {
-            return Frame.encodeForVersion(encoder, protocolVersion, fieldWriter);
-        }
+    DirectBuffer encodeStatus(int tradingDay, PartitionSet usedPartitions, int lagMs, int protocolVersion) {
         byte[] missingBitmap = missingPartitions.encode();
         byte[] usedBitmap = usedPartitions.encode();
-        DirectBuffer frame = Frame.allocate(
-                encoder,
-                ByteBuffer.allocate(missingBitmap.length + usedBitmap.length)
-                        .put(missingBitmap)
-                        .put(usedBitmap)
-                        .array());
-        fieldWriter.accept(encoder.missingLength((short) missingBitmap.length));
-        return frame;
+        // A client of an earlier version than the bitmaps ignores them and their length.
+        DirectBuffer block = Frame.encodeForVersion(
+                new FeedStatusEncoder(),
+                Math.max(protocolVersion, FeedStatusEncoder.missingLengthSinceVersion()),
+                status -> status.tradingDay(tradingDay)
+                        .ready(Booleans.encode(missingPartitions.isEmpty()))
+                        .localOutage(Booleans.encode(shouldMove(usedPartitions)))
+                        .missingLength((short) missingBitmap.length)
+                        .lagMs(lagMs));
+        int payloadLength = missingBitmap.length + usedBitmap.length;
+        // The low bits of a frame's header are its length.
+        return new UnsafeBuffer(ByteBuffer.allocate(block.capacity() + payloadLength)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .put(block.byteArray())
+                .put(missingBitmap)
+                .put(usedBitmap)
+                .putInt(0, block.getInt(0, ByteOrder.LITTLE_ENDIAN) + payloadLength)
+                .array());
     }
 }

@@ -44,6 +44,19 @@ final class ReadinessMonitor {
         checkTimer.scheduleRepeating(CHECK_INTERVAL_NS);
     }
 
+    /** Returns a connector of {@code node} that only reads the status of one of {@code siblings}. */
+    static FeedConnector createProbe(EventLoop loop, ClusterConfig cluster, NodeConfig node, List<Endpoint> siblings) {
+        return new FeedConnector(
+                loop,
+                siblings,
+                cluster.getNodeCredentials(node),
+                cluster.tradingDay(),
+                ParentLink.FAILOVER,
+                (connection, frame) -> {
+                    throw frame.createUnexpectedTypeException();
+                });
+    }
+
     void setCluster(ClusterConfig cluster) {
         this.cluster = cluster;
     }
@@ -76,15 +89,7 @@ final class ReadinessMonitor {
             if (siblings.isEmpty()) {
                 return;
             }
-            probe = new FeedConnector(
-                    loop,
-                    siblings,
-                    cluster.getNodeCredentials(node),
-                    cluster.tradingDay(),
-                    ParentLink.FAILOVER,
-                    (connection, frame) -> {
-                        throw frame.createUnexpectedTypeException();
-                    });
+            probe = createProbe(loop, cluster, node, siblings);
         }
         probe.setUsedPartitions(missingPartitions);
         PartitionSet siblingMissingPartitions = probe.isResponsive() ? probe.getMissingPartitions() : PartitionSet.NONE;

@@ -8,6 +8,7 @@ import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.marketdata.conflation.BookSource;
 import com.wakefield.wex.marketdata.conflation.Conflator;
 import com.wakefield.wex.marketdata.conflation.FeedLimits;
 import com.wakefield.wex.marketdata.link.ParentLink;
@@ -38,6 +39,7 @@ public final class RelayNode implements ManagedNode {
     private final WebSocketFeedServer webSocketServer;
     private final ClientDrain drain;
     private final ReadinessMonitor readinessMonitor;
+    private final FresherSiblingMonitor fresherSiblingMonitor;
     private final Timer siblingAttemptTimer;
     private Set<String> childNames;
 
@@ -45,14 +47,19 @@ public final class RelayNode implements ManagedNode {
 
         this.node = node;
         this.partitionCount = cluster.getPartitionCount();
-        this.conflator = new Conflator(loop, cluster.listings(), this::onRequestedDepthChange, FeedLimits.DEFAULTS);
-        this.server =
-                new BinaryFeedServer(loop, cluster, node.getEndpoint(Service.FEED), conflator, this::getBookAgeNs);
+        this.conflator = new Conflator(loop, cluster.listings(), new Upstream(), FeedLimits.DEFAULTS);
+        this.server = new BinaryFeedServer(loop, cluster, node.getEndpoint(Service.FEED), conflator);
         this.readinessMonitor = new ReadinessMonitor(loop, cluster, node, this::onReadiness);
+        this.fresherSiblingMonitor = new FresherSiblingMonitor(loop, cluster, node, conflator);
         this.siblingAttemptTimer = loop.createTimer(() -> {});
         this.childNames = new FeedTopology(cluster).getChildNames(node);
         this.drain = new ClientDrain(loop);
-        this.webSocketServer = new WebSocketFeedServer(loop, cluster, node.getEndpoint(Service.WEBSOCKET), conflator);
+        this.webSocketServer = new WebSocketFeedServer(
+                loop,
+                cluster,
+                node.getEndpoint(Service.WEBSOCKET),
+                conflator,
+                fresherSiblingMonitor::hasFresherSibling);
         for (List<Endpoint> parents : new FeedTopology(cluster).getParentGroups(node)) {
             links.add(new ParentLink(loop, cluster, node, parents, conflator, this::updateReadiness));
         }
@@ -88,6 +95,7 @@ public final class RelayNode implements ManagedNode {
     @Override
     public void onConfigChange(ClusterConfig config) {
         readinessMonitor.setCluster(config);
+        fresherSiblingMonitor.setCluster(config);
         conflator.setListings(config.listings());
         server.setAccounts(config.getAccounts(AccessProtocol.FEED));
         webSocketServer.setAccounts(config.getAccounts(AccessProtocol.FEED));
@@ -108,10 +116,6 @@ public final class RelayNode implements ManagedNode {
     @Override
     public boolean isDrained() {
         return drain.hasFinished();
-    }
-
-    private long getBookAgeNs() {
-        return links.stream().mapToLong(ParentLink::getBookAgeNs).max().orElse(0);
     }
 
     private boolean hasUpstream() {
@@ -160,9 +164,30 @@ public final class RelayNode implements ManagedNode {
         }
     }
 
-    private void onRequestedDepthChange(int topicIndex) {
-        for (ParentLink link : links) {
-            link.updateSubscription(topicIndex);
+    private final class Upstream implements BookSource {
+        @Override
+        public void onRequestedDepthChange(int topicIndex) {
+            for (ParentLink link : links) {
+                link.updateSubscription(topicIndex);
+            }
+        }
+
+        @Override
+        public long refreshConfirmedNs(long nowNs) {
+            long confirmedNs = nowNs;
+            for (int index = 0; index < links.size(); index++) {
+                confirmedNs = Math.min(confirmedNs, links.get(index).refreshConfirmedNs(nowNs));
+            }
+            return confirmedNs;
+        }
+
+        @Override
+        public long getLagNs(long nowNs) {
+            long lagNs = 0;
+            for (int index = 0; index < links.size(); index++) {
+                lagNs = Math.max(lagNs, links.get(index).getLagNs(nowNs));
+            }
+            return lagNs;
         }
     }
 }

@@ -50,13 +50,16 @@ class CatchUpTest {
     void shouldCatchUpByTheNextRoundWithoutAFault() {
         assertThat(measureCatchUpMs()).isLessThan(300);
 
+        int backlogStaleCount = subscriber.staleCount;
         feed.runFor(1_000);
-        assertThat(subscriber.staleCount).isZero();
+        assertThat(subscriber.staleCount).isEqualTo(backlogStaleCount);
+        assertThat(subscriber.markedCount).isZero();
     }
 
     @Test
     void shouldStayWithARelayThatHasNothingToSendAfterAStall() {
         measureCatchUpMs();
+        int backlogStaleCount = subscriber.staleCount;
 
         for (int stallMs = 400; stallMs < 700; stallMs += 50) {
             subscriber.setReadEnabled(false);
@@ -65,7 +68,8 @@ class CatchUpTest {
             feed.runFor(500);
         }
 
-        assertThat(subscriber.staleCount).isZero();
+        assertThat(subscriber.staleCount).isEqualTo(backlogStaleCount);
+        assertThat(subscriber.markedCount).isZero();
     }
 
     @Test

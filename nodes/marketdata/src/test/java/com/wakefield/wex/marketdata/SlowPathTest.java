@@ -7,7 +7,6 @@ import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.Listings;
 import com.wakefield.wex.protocol.Symbols;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedLink;
 import java.util.HashMap;
 import java.util.List;
@@ -57,6 +56,7 @@ class SlowPathTest {
     @ValueSource(strings = {"relay-1-0", "relay-2-0"})
     void shouldMarkTheBooksOfARelayThatReadsSlowly(String relay) {
         feed.getProcess(relay).setReadCostNsPerByte(30_000);
+        feed.getProcess(relay).enableWriteDelay();
 
         assertThat(measureUnmarkedAgeMs(10_000, elapsedMs -> {})).isLessThan(MAX_UNMARKED_AGE_MS);
 
@@ -138,7 +138,6 @@ class SlowPathTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 124, message = "the age of an unmarked book in ms")
     void shouldMarkBooksWhileTheSubscribersOwnLinkIsSlow() {
         SimulatedLink link = feed.simulation.getNetwork().getLink("relay-2-0", "subscriber");
 
@@ -149,9 +148,9 @@ class SlowPathTest {
 
     /** Like a thread of {@code wex load} that has more subscribers than it can read. */
     @Test
-    @ExpectedFailure(bug = 124, message = "the age of an unmarked book in ms")
     void shouldMarkBooksWhileTheSubscribersThreadIsSaturated() {
         subscriber.process.setReadCostNsPerByte(50_000);
+        subscriber.process.enableWriteDelay();
 
         assertThat(measureUnmarkedAgeMs(10_000, elapsedMs -> {}))
                 .as("the age of an unmarked book in ms")
@@ -184,6 +183,7 @@ class SlowPathTest {
         timesMs.putIfAbsent(feed.partition.getSequence(symbol), nowMs);
         Book book = subscriber.client.findBook(symbol);
         Map.Entry<Long, Integer> missingEvent = timesMs.higherEntry(book.getSequence());
-        return book.isStale() || missingEvent == null ? 0 : nowMs - missingEvent.getValue();
+        int ageMs = missingEvent == null ? 0 : nowMs - missingEvent.getValue();
+        return book.isStale() ? 0 : ageMs;
     }
 }

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.Service;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.RecordedMetrics;
 import com.wakefield.wex.testsupport.SimulatedLink;
 import com.wakefield.wex.testsupport.SimulatedProcess;
@@ -62,7 +61,10 @@ class StaleMarkTest {
     @Test
     void shouldMarkBooksStaleThatALaggingNewParentCannotReplace() {
         VerifyingSubscriber subscriber = returnToLaggingParent();
+        feed.getProcess("relay-1-1").crash();
+        feed.tradeFor(1_500);
 
+        assertThat(subscriber.client.isReady()).isTrue();
         assertThat(subscriber.isEveryBookStale()).isTrue();
 
         listLinksToPlannedParent().forEach(SimulatedLink::reset);
@@ -71,7 +73,6 @@ class StaleMarkTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 377, message = "the parents of relay-2-0")
     void shouldNotReturnToALaggingParent() {
         returnToLaggingParent();
 

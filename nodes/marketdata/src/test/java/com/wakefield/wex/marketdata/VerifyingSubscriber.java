@@ -24,6 +24,7 @@ final class VerifyingSubscriber implements FeedListener {
     final List<String> refusals = new ArrayList<>();
     int updateCount;
     int staleCount;
+    int markedCount;
     long lastChangedSinceNs;
 
     private final MockPartition partition;
@@ -70,6 +71,7 @@ final class VerifyingSubscriber implements FeedListener {
         sequences.put(book.getSymbol(), book.getSequence());
         updateCount++;
         staleCount += book.isStale() ? 1 : 0;
+        markedCount += book.isMarkedStale() ? 1 : 0;
         lastChangedSinceNs = changedSinceNs;
     }
 

@@ -37,7 +37,7 @@ public final class Checker {
         Findings findings = new Findings();
         digest.histories().forEach(history -> findings.addViolations(history.violations()));
         findings.addOmission(
-                "milliseconds in which subscribers' threads did not run",
+                "milliseconds in which subscribers' threads left sockets unread",
                 TimeUnit.NANOSECONDS.toMillis(digest.histories().stream()
                         .mapToLong(HistoryDigest::pausedNs)
                         .sum()));

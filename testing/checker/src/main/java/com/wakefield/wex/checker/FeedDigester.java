@@ -38,13 +38,13 @@ final class FeedDigester implements HistoryListener {
     private final Queue<Deadline> deadlines = new PriorityQueue<>(Comparator.comparingLong(Deadline::deadlineNs));
     private long bookCount;
 
-    /**
-     * The total time for which the recording thread did not run. A limit that is missed only if it counts that time is
-     * undecided.
-     */
-    private long pausedNs;
+    /** The total time for which the recording thread left sockets unread. A catch-up limit does not count it. */
+    private long unreadNs;
 
-    private long lastPauseEndNs = Long.MIN_VALUE;
+    /** The latest unbroken period of that time. */
+    private long unreadStartNs = Long.MIN_VALUE;
+
+    private long unreadEndNs = Long.MIN_VALUE;
 
     FeedDigester(Findings findings) {
         this.findings = findings;
@@ -54,8 +54,8 @@ final class FeedDigester implements HistoryListener {
         return bookCount;
     }
 
-    long getPausedNs() {
-        return pausedNs;
+    long getUnreadNs() {
+        return unreadNs;
     }
 
     List<FeedDigest> buildDigests() {
@@ -105,11 +105,9 @@ final class FeedDigester implements HistoryListener {
     @Override
     public void onRecorderPaused(long durationNs, long timeNs) {
         expireDeadlines(timeNs - durationNs);
-        pausedNs += durationNs;
-        lastPauseEndNs = timeNs;
-        List<Deadline> pendingDeadlines = List.copyOf(deadlines);
-        deadlines.clear();
-        pendingDeadlines.forEach(deadline -> postponeDeadline(deadline, durationNs));
+        unreadNs += durationNs;
+        unreadStartNs = timeNs - durationNs <= unreadEndNs ? unreadStartNs : timeNs - durationNs;
+        unreadEndNs = timeNs;
     }
 
     @Override
@@ -161,62 +159,28 @@ final class FeedDigester implements HistoryListener {
 
     /** Call this before the book, its stale mark or {@code subscriber.reading} changes. */
     private void endCurrentPeriod(Subscriber subscriber, Subscription subscription, long timeNs) {
-        long limitNs = STALE_MARK_LIMIT_FACTOR * (CATCH_UP_LIMIT_NS + subscriber.allowanceNs);
-        long pauseNs = pausedNs - subscription.pausedNsAtChange;
-        addCurrentPeriod(subscriber, subscription, timeNs - limitNs - pauseNs, false);
-        if (pauseNs > 0) {
-            addCurrentPeriod(subscriber, subscription, timeNs - limitNs, true);
+        long endNs = timeNs - STALE_MARK_LIMIT_FACTOR * (CATCH_UP_LIMIT_NS + subscriber.allowanceNs);
+        if (subscription.current && subscriber.reading && endNs > subscription.changeTimeNs) {
+            subscription.feed.addCurrentPeriod(
+                    new CurrentPeriod(subscriber.id, subscription.symbolSequence, subscription.changeTimeNs, endNs));
         }
         subscription.changeTimeNs = timeNs;
-        subscription.pausedNsAtChange = pausedNs;
     }
 
-    private static void addCurrentPeriod(
-            Subscriber subscriber, Subscription subscription, long endNs, boolean includesPause) {
-        if (subscription.current && subscriber.reading && endNs > subscription.changeTimeNs) {
-            subscription.feed.addCurrentPeriod(new CurrentPeriod(
-                    subscriber.id, subscription.symbolSequence, subscription.changeTimeNs, endNs, includesPause));
-        }
-    }
-
-    /** Load can ease during a pause, and is then recorded after it. */
+    /** Load can ease while the thread does not read, and is then recorded later. */
     private void addDeadline(Subscriber subscriber, long startNs) {
-        long deadlineNs = startNs + CATCH_UP_LIMIT_NS + subscriber.allowanceNs;
-        Deadline deadline =
-                new Deadline(subscriber, subscriber.stopCount, startNs, deadlineNs, DeadlineKind.UNINTERRUPTED);
-        if (startNs < lastPauseEndNs) {
-            postponeDeadline(deadline, lastPauseEndNs - startNs);
-        } else {
-            deadlines.add(deadline);
-        }
-        if (deadlineNs < lastPauseEndNs) {
-            findings.addViolation(
-                    Promise.FEED_CATCH_UP,
-                    "the thread of subscriber " + subscriber.id
-                            + " did not run from when load eased until its deadline",
-                    true);
-        }
-    }
-
-    /** Queues {@code deadline} for after a pause of {@code delayNs}. Its first time remains as a second deadline. */
-    private void postponeDeadline(Deadline deadline, long delayNs) {
-        if (deadline.kind() != DeadlineKind.POSTPONED) {
-            deadlines.add(deadline.createCopy(DeadlineKind.ORIGINAL, 0));
-        }
-        if (deadline.kind() != DeadlineKind.ORIGINAL) {
-            deadlines.add(deadline.createCopy(DeadlineKind.POSTPONED, delayNs));
-        }
+        long unreadSinceStartNs = startNs < unreadEndNs ? unreadEndNs - Math.max(startNs, unreadStartNs) : 0;
+        long deadlineNs = startNs + CATCH_UP_LIMIT_NS + subscriber.allowanceNs + unreadSinceStartNs;
+        deadlines.add(new Deadline(subscriber, subscriber.stopCount, startNs, deadlineNs, unreadNs));
     }
 
     private void expireDeadlines(long timeNs) {
         while (!deadlines.isEmpty() && deadlines.element().deadlineNs() < timeNs) {
             Deadline deadline = deadlines.remove();
-            if (deadline.stopCount() == deadline.subscriber().stopCount) {
-                deadline.subscriber()
-                        .recordCatchUps(
-                                deadline.startNs(),
-                                deadline.deadlineNs() - deadline.startNs(),
-                                deadline.kind() == DeadlineKind.ORIGINAL);
+            if (deadline.unreadNs() < unreadNs) {
+                deadlines.add(deadline.postpone(unreadNs));
+            } else if (deadline.stopCount() == deadline.subscriber().stopCount) {
+                deadline.subscriber().recordCatchUps(deadline.startNs(), deadline.deadlineNs() - deadline.startNs());
             }
         }
     }
@@ -237,17 +201,14 @@ final class FeedDigester implements HistoryListener {
                 + symbolSequence;
     }
 
-    /** A pause of the recording thread splits an uninterrupted deadline into one of each other kind. */
-    private enum DeadlineKind {
-        UNINTERRUPTED,
-        ORIGINAL,
-        POSTPONED
-    }
-
-    /** A catch-up deadline. It lapses if the subscriber stops reading, which changes its {@code stopCount}. */
-    private record Deadline(Subscriber subscriber, int stopCount, long startNs, long deadlineNs, DeadlineKind kind) {
-        Deadline createCopy(DeadlineKind newKind, long delayNs) {
-            return new Deadline(subscriber, stopCount, startNs, deadlineNs + delayNs, newKind);
+    /**
+     * A catch-up deadline. It lapses if the subscriber stops reading, which changes its {@code stopCount}.
+     *
+     * @param unreadNs the thread's total unread time that {@code deadlineNs} has been postponed for
+     */
+    private record Deadline(Subscriber subscriber, int stopCount, long startNs, long deadlineNs, long unreadNs) {
+        Deadline postpone(long newUnreadNs) {
+            return new Deadline(subscriber, stopCount, startNs, deadlineNs + newUnreadNs - unreadNs, newUnreadNs);
         }
     }
 
@@ -264,11 +225,11 @@ final class FeedDigester implements HistoryListener {
             this.id = id;
         }
 
-        void recordCatchUps(long startNs, long limitNs, boolean includesPause) {
+        void recordCatchUps(long startNs, long limitNs) {
             for (Subscription subscription : subscriptions.values()) {
                 if (subscription.startNs <= startNs) {
                     subscription.unfinishedCatchUps.add(
-                            CatchUp.createUnfinished(id, subscription.symbolSequence, startNs, limitNs, includesPause));
+                            CatchUp.createUnfinished(id, subscription.symbolSequence, startNs, limitNs));
                 }
             }
         }
@@ -285,7 +246,6 @@ final class FeedDigester implements HistoryListener {
         long symbolSequence;
         boolean current;
         long changeTimeNs;
-        long pausedNsAtChange;
 
         Subscription(SymbolFeed feed, long startNs) {
             this.feed = feed;
@@ -300,15 +260,13 @@ final class FeedDigester implements HistoryListener {
         }
     }
 
-    private record CatchUpKey(long symbolSequence, long startNs, long limitNs, boolean includesPause) {}
-
-    private record PeriodKey(long symbolSequence, boolean includesPause) {}
+    private record CatchUpKey(long symbolSequence, long startNs, long limitNs) {}
 
     private static final class SymbolFeed {
         final long symbol;
         final Int2ObjectHashMap<Long2LongHashMap> digestsByDepth = new Int2ObjectHashMap<>();
         final Map<CatchUpKey, CatchUp> catchUps = new LinkedHashMap<>();
-        final Map<PeriodKey, Deque<CurrentPeriod>> currentPeriodsByKey = new LinkedHashMap<>();
+        final Map<Long, Deque<CurrentPeriod>> periodsBySequence = new LinkedHashMap<>();
 
         SymbolFeed(long symbol) {
             this.symbol = symbol;
@@ -316,8 +274,7 @@ final class FeedDigester implements HistoryListener {
 
         /** Of the catch-ups with the same book and deadline, keeps the latest end and the oldest next book. */
         void addCatchUp(CatchUp catchUp) {
-            CatchUpKey key = new CatchUpKey(
-                    catchUp.symbolSequence(), catchUp.startNs(), catchUp.limitNs(), catchUp.includesPause());
+            CatchUpKey key = new CatchUpKey(catchUp.symbolSequence(), catchUp.startNs(), catchUp.limitNs());
             catchUps.merge(key, catchUp, (first, second) -> {
                 CatchUp latest = first.endNs() >= second.endNs() ? first : second;
                 return latest.withEnd(latest.endNs(), Math.min(first.nextSequence(), second.nextSequence()));
@@ -326,8 +283,8 @@ final class FeedDigester implements HistoryListener {
 
         /** Merges {@code period} with the previous one of its book if they overlap. */
         void addCurrentPeriod(CurrentPeriod period) {
-            Deque<CurrentPeriod> periods = currentPeriodsByKey.computeIfAbsent(
-                    new PeriodKey(period.symbolSequence(), period.includesPause()), unused -> new ArrayDeque<>(1));
+            Deque<CurrentPeriod> periods =
+                    periodsBySequence.computeIfAbsent(period.symbolSequence(), unused -> new ArrayDeque<>(1));
             CurrentPeriod last = periods.peekLast();
             CurrentPeriod other = last != null && last.startNs() <= period.endNs() && period.startNs() <= last.endNs()
                     ? periods.removeLast()
@@ -337,8 +294,7 @@ final class FeedDigester implements HistoryListener {
                     later.subscriber(),
                     later.symbolSequence(),
                     Math.min(other.startNs(), period.startNs()),
-                    later.endNs(),
-                    period.includesPause()));
+                    later.endNs()));
         }
 
         FeedDigest buildDigest(int groupSize) {
@@ -361,7 +317,7 @@ final class FeedDigester implements HistoryListener {
                     symbol,
                     groups,
                     List.copyOf(catchUps.values()),
-                    currentPeriodsByKey.values().stream().flatMap(Deque::stream).toList());
+                    periodsBySequence.values().stream().flatMap(Deque::stream).toList());
         }
     }
 }

@@ -101,11 +101,7 @@ final class FeedVerifier {
                 outages.recordPostponedDeadline();
                 // The next book met a postponed deadline, so it must have every event from before the start.
                 catchUps.add(CatchUp.createUnfinished(
-                        catchUp.subscriber(),
-                        catchUp.nextSequence(),
-                        catchUp.startNs(),
-                        catchUp.limitNs(),
-                        catchUp.includesPause()));
+                        catchUp.subscriber(), catchUp.nextSequence(), catchUp.startNs(), catchUp.limitNs()));
             } else {
                 findings.addViolation(
                         Promise.FEED_CATCH_UP,
@@ -113,8 +109,7 @@ final class FeedVerifier {
                                 + " at symbolSequence " + catchUp.symbolSequence()
                                 + " at its deadline; the next event was "
                                 + TimeUnit.NANOSECONDS.toMillis(catchUp.startNs() - timestampNs)
-                                + " ms old when load eased or reading resumed",
-                        catchUp.includesPause());
+                                + " ms old when load eased or reading resumed");
             }
         }
     }
@@ -128,8 +123,7 @@ final class FeedVerifier {
                         "subscriber " + period.subscriber() + " showed " + Symbols.decode(book.getSymbol())
                                 + " at symbolSequence " + period.symbolSequence() + " as current for "
                                 + TimeUnit.NANOSECONDS.toMillis(period.endNs() - timestampNs)
-                                + " ms past the deadline of the next event",
-                        period.includesPause());
+                                + " ms past the deadline of the next event");
             }
         }
     }

@@ -54,7 +54,7 @@ final class HistoryDigester implements HistoryListener {
                 orders.requestCount,
                 orders.reportCount,
                 feeds.getBookCount(),
-                feeds.getPausedNs(),
+                feeds.getUnreadNs(),
                 delays.getTiming(),
                 streamDigests,
                 feeds.buildDigests(),

@@ -51,9 +51,8 @@ final class PartitionOutages {
 
     /** A journal cannot tell an idle primary from a failed one, but books are current only under the former. */
     void addCurrentPeriod(CurrentPeriod period) {
-        if (!period.includesPause()
-                && outages.stream()
-                        .anyMatch(outage -> outage.startNs() < period.endNs() && period.startNs() < outage.endNs())) {
+        if (outages.stream()
+                .anyMatch(outage -> outage.startNs() < period.endNs() && period.startNs() < outage.endNs())) {
             currentPeriods.add(period);
         }
     }

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.checker.ScriptedRun.Input;
 import com.wakefield.wex.checker.digest.Promise;
-import com.wakefield.wex.checker.digest.Violations;
 import com.wakefield.wex.checker.history.BookDigest;
 import com.wakefield.wex.checker.history.HistoryWriter;
 import com.wakefield.wex.protocol.codec.Side;
@@ -18,6 +17,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FeedPromisesTest {
@@ -272,10 +272,9 @@ class FeedPromisesTest {
     }
 
     @Test
-    void shouldNotRequireAStaleMarkWhileTheSubscriberOrItsThreadIsPaused() {
+    void shouldNotRequireAStaleMarkWhileTheSubscriberIsPaused() {
         receiveCurrentBook(SUBSCRIBER, 1, digestAfterBid, 1);
-        writer.recordRecorderPaused(3_000 * MILLISECOND_NS, 4_000 * MILLISECOND_NS);
-        pauseReading(4_500, 9_000);
+        pauseReading(1_500, 9_000);
         receiveBook(3, digestAfterTrade, 9_100);
 
         assertBothChecksFind();
@@ -302,7 +301,7 @@ class FeedPromisesTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void shouldPostponeADeadlineByExactlyThePauseOfTheRecorder(boolean isLate) {
+    void shouldPostponeADeadlineByExactlyTheUnreadTime(boolean isLate) {
         writer.recordLoadEased(10 * MILLISECOND_NS);
         writer.recordRecorderPaused(400 * MILLISECOND_NS, 1_100 * MILLISECOND_NS);
         receiveBook(3, digestAfterTrade, isLate ? 1_411 : 1_410);
@@ -323,40 +322,49 @@ class FeedPromisesTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void shouldGiveNoVerdictIfOnlyThePauseOfTheRecorderExcusesALateBook(boolean isLate) {
+    void shouldAddUpTheUnreadTimesBeforeThePostponedDeadline(boolean isLate) {
+        writer.recordRecorderPaused(5 * MILLISECOND_NS, 9 * MILLISECOND_NS);
         writer.recordLoadEased(10 * MILLISECOND_NS);
         writer.recordRecorderPaused(200 * MILLISECOND_NS, 300 * MILLISECOND_NS);
-        writer.recordRecorderPaused(200 * MILLISECOND_NS, 600 * MILLISECOND_NS);
-        receiveBook(3, digestAfterTrade, isLate ? 1_011 : 1_010);
+        writer.recordRecorderPaused(200 * MILLISECOND_NS, 1_300 * MILLISECOND_NS);
+        receiveBook(3, digestAfterTrade, isLate ? 1_411 : 1_410);
 
-        assertOnlyUndecided(isLate ? new Promise[] {Promise.FEED_CATCH_UP} : new Promise[0]);
-    }
-
-    @ParameterizedTest
-    @ValueSource(longs = {900, 3_000})
-    void shouldGiveNoVerdictOnALateBookIfLoadEasedDuringAPauseOfTheRecorder(long pauseEndMs) {
-        writer.recordRecorderPaused((pauseEndMs - 5) * MILLISECOND_NS, pauseEndMs * MILLISECOND_NS);
-        writer.recordLoadEased(10 * MILLISECOND_NS);
-        receiveBook(3, digestAfterTrade, pauseEndMs + 1_000);
-
-        assertOnlyUndecided(Promise.FEED_CATCH_UP);
+        assertVerdict(isLate, Promise.FEED_CATCH_UP);
     }
 
     @Test
-    void shouldGiveNoVerdictIfOnlyThePauseOfTheRecorderExcusesAMissingStaleMark() {
-        receiveCurrentBook(SUBSCRIBER, 1, digestAfterBid, 1);
-        writer.recordRecorderPaused(3_000 * MILLISECOND_NS, 4_000 * MILLISECOND_NS);
-        receiveBook(3, digestAfterTrade, 4_500);
+    void shouldNotExcuseALateBookByUnreadTimeAfterItsDeadline() {
+        writer.recordLoadEased(10 * MILLISECOND_NS);
+        writer.recordRecorderPaused(200 * MILLISECOND_NS, 1_211 * MILLISECOND_NS);
+        receiveBook(3, digestAfterTrade, 1_211);
 
-        assertOnlyUndecided(Promise.FEED_STALE_MARK);
+        assertVerdict(true, Promise.FEED_CATCH_UP);
     }
 
-    private void assertOnlyUndecided(Promise... expected) {
-        assertBothChecksFind();
-        for (CheckResult result : List.of(run.checkWithJournals(), run.checkWithoutJournals())) {
-            assertThat(result.undecidedCases()).extracting(Violations::promise).containsExactly(expected);
-            assertThat(result.isClean()).isEqualTo(expected.length == 0);
-        }
+    @ParameterizedTest
+    @CsvSource({"900,false", "900,true", "3000,false", "3000,true"})
+    void shouldStartTheSecondWhenTheThreadReadsIfLoadEasedBefore(long pauseEndMs, boolean isLate) {
+        writer.recordRecorderPaused((pauseEndMs - 5) * MILLISECOND_NS, pauseEndMs * MILLISECOND_NS);
+        writer.recordLoadEased(10 * MILLISECOND_NS);
+        receiveBook(3, digestAfterTrade, pauseEndMs + (isLate ? 1_001 : 1_000));
+
+        assertVerdict(isLate, Promise.FEED_CATCH_UP);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldRequireABookToExpireInTimeWhileItsThreadIsPaused(boolean isLate) {
+        receiveCurrentBook(SUBSCRIBER, 1, digestAfterBid, 1);
+        writer.recordRecorderPaused(3_000 * MILLISECOND_NS, 4_000 * MILLISECOND_NS);
+        writer.recordStaleMark(SUBSCRIBER, ACME, true, (isLate ? 2_002 : 2_000) * MILLISECOND_NS);
+        receiveBook(3, digestAfterTrade, 4_500);
+
+        assertVerdict(isLate, Promise.FEED_STALE_MARK);
+    }
+
+    private void assertVerdict(boolean isViolated, Promise promise) {
+        assertBothChecksFind(isViolated ? new Promise[] {promise} : new Promise[0]);
+        assertThat(run.checkWithJournals().isClean()).isEqualTo(!isViolated);
     }
 
     private void receiveCurrentBook(int subscriber, long symbolSequence, long digest, long timeMs) {

@@ -72,11 +72,7 @@ final class Subscriber extends SupervisedProcess {
             long savedSequence =
                     cluster.getMonitor(listing.partition()).getExpectedResults().getSymbolSequence(symbol);
             OldBook old = oldBooks.get(listing);
-            if (book == null
-                    || book.isStale()
-                    || book.getSequence() >= savedSequence
-                    || !isRunning()
-                    || getProcess().isPaused()) {
+            if (book == null || book.isStale() || book.getSequence() >= savedSequence || !isRunning()) {
                 oldBooks.remove(listing);
             } else if (old == null || old.sequence() != book.getSequence()) {
                 oldBooks.put(listing, new OldBook(book.getSequence(), nowNs));

@@ -12,6 +12,8 @@ import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.AppendAckEncoder;
 import com.wakefield.wex.protocol.codec.AppendEncoder;
+import com.wakefield.wex.protocol.codec.BookAgeProbeEncoder;
+import com.wakefield.wex.protocol.codec.BookConfirmationEncoder;
 import com.wakefield.wex.protocol.codec.BookUpdateEncoder;
 import com.wakefield.wex.protocol.codec.BooleanType;
 import com.wakefield.wex.protocol.codec.FeedPingEncoder;
@@ -42,6 +44,7 @@ import com.wakefield.wex.protocol.codec.SubscribeRejectedEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeReportsEncoder;
 import com.wakefield.wex.protocol.codec.UnsubscribeBookEncoder;
 import com.wakefield.wex.protocol.codec.UnsubscribeReportsEncoder;
+import com.wakefield.wex.protocol.codec.UpdateTimeEncoder;
 import com.wakefield.wex.protocol.codec.VotePhase;
 import com.wakefield.wex.protocol.codec.VoteRequestEncoder;
 import com.wakefield.wex.protocol.codec.VoteResponseEncoder;
@@ -76,6 +79,7 @@ final class SampleMessages {
     static List<String> createJsonRequests() {
         return """
                 {"type":"subscribe","symbols":["ACME","NONE"],"min_sequences":{"ACME":1}}
+                {"type":"probe","time_ms":1234.5}
                 {"type":"unsubscribe","symbols":"all"}
                 """.lines().toList();
     }
@@ -117,6 +121,8 @@ final class SampleMessages {
                         update -> update.symbol(SYMBOL),
                         Arrays.copyOf(image.byteArray(), image.capacity())),
                 encode(new FeedPingEncoder(), ping -> ping.position(1)),
+                encode(new UpdateTimeEncoder(), time -> time.timeNs(1)),
+                encode(new BookConfirmationEncoder(), confirmation -> confirmation.timeNs(1)),
                 encode(new SubscribeRejectedEncoder(), rejected -> rejected.symbol(SYMBOL)));
     }
 
@@ -172,6 +178,7 @@ final class SampleMessages {
                         .byteArray(),
                 encode(new SubscribeBookEncoder(), subscribe -> subscribe.symbol(SYMBOL)),
                 encode(new FeedPongEncoder(), pong -> pong.position(1)),
+                encode(new BookAgeProbeEncoder(), probe -> probe.timeNs(1)),
                 encode(new UnsubscribeBookEncoder(), unsubscribe -> unsubscribe.symbol(Symbols.ALL)));
     }
 

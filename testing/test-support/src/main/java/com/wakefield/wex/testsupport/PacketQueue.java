@@ -31,7 +31,9 @@ final class PacketQueue {
     /** Sends a packet, whose effect on the target host is {@code onArrival}. */
     void send(Runnable onArrival) {
         if (source.isPowered()) {
-            long latencyNs = link.drawLatencyNs(simulation.getRandom());
+            SimulatedProcess sender = simulation.getCurrentProcess();
+            long latencyNs =
+                    link.drawLatencyNs(simulation.getRandom()) + (sender == null ? 0 : sender.getWriteDelayNs());
             packets.add(new Packet(simulation.getNowNs() + latencyNs, source.getPowerLossCount(), onArrival));
             if (packets.size() == 1) {
                 simulation.schedule(latencyNs, this::deliverFirstPacket);

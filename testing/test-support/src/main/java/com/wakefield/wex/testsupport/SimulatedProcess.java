@@ -41,6 +41,7 @@ public final class SimulatedProcess {
     private long systemCallDurationNs;
     private long readCostNsPerByte;
     private long cpuTimeNs;
+    private boolean delaysWrites;
     private int systemCallsUntilCrash;
     private int lastWorkCount;
     private int workerSlowdown = 1;
@@ -133,6 +134,14 @@ public final class SimulatedProcess {
         readCostNsPerByte = costNs;
     }
 
+    /**
+     * Makes each write leave after the CPU time that precedes it in its iteration. By default it leaves at the
+     * iteration's start, so a timestamp in it can arrive before its time.
+     */
+    public void enableWriteDelay() {
+        delaysWrites = true;
+    }
+
     /** Makes the code that is running take {@code durationNs} longer. */
     public void chargeCpuTime(long durationNs) {
         cpuTimeNs += durationNs;
@@ -158,6 +167,10 @@ public final class SimulatedProcess {
     /** Returns the CPU time of the running iteration, by which the process's clock is ahead of the simulation's. */
     long getCpuTimeNs() {
         return cpuTimeNs;
+    }
+
+    long getWriteDelayNs() {
+        return delaysWrites ? cpuTimeNs : 0;
     }
 
     void chargeRead(int length) {

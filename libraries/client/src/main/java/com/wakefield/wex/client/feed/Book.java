@@ -3,6 +3,7 @@ package com.wakefield.wex.client.feed;
 import com.wakefield.wex.protocol.BookView;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The best price levels and the trade totals of one symbol, as of one symbol sequence. Prices are in units of $0.0001,
@@ -23,6 +24,14 @@ public final class Book implements BookView {
     private int lastTradeQuantity;
     private TradingStatus status = TradingStatus.CLOSED;
     private boolean stale;
+
+    /** Null unless a {@link FeedClient} keeps this book current. */
+    private @Nullable Freshness freshness;
+
+    /** The time that holds for this book without the confirmations of the present connection. */
+    private long ownConfirmedNs;
+
+    private boolean isFromPresentConnection;
 
     /** Creates an empty book for {@code symbol}, which is in the wire form of {@link Symbols}. */
     public Book(long symbol) {
@@ -83,9 +92,54 @@ public final class Book implements BookView {
         return status;
     }
 
-    /** Returns whether the path from the exchange is broken. A stale book was true at its sequence, but may be old. */
+    /**
+     * Returns whether the book is {@linkplain #isMarkedStale marked}, or its {@linkplain #getAgeNs age} is now above
+     * 1.5 s, or above a second plus the interval if that is more. A stale book was true at its sequence, but may be
+     * old.
+     */
     public boolean isStale() {
+        return stale || (freshness != null && freshness.readClockNs() > getExpiryNs());
+    }
+
+    /** Returns whether the path from the exchange is known to be broken or slow. */
+    public boolean isMarkedStale() {
         return stale;
+    }
+
+    /**
+     * Returns a bound on how long ago the oldest event that the book lacks was saved, as of this call. It includes the
+     * time in which the client has not read. It is {@code Long.MAX_VALUE} for a marked book, and otherwise 0 for a
+     * copy.
+     */
+    public long getAgeNs() {
+        if (stale) {
+            return Long.MAX_VALUE;
+        }
+        return freshness == null ? 0 : freshness.readClockNs() - getConfirmedNs(freshness);
+    }
+
+    /** Returns the monotonic time after which the book is stale for its age, unless it is confirmed again. */
+    public long getExpiryNs() {
+        return freshness == null ? Long.MAX_VALUE : getConfirmedNs(freshness) + freshness.getMaxAgeNs();
+    }
+
+    /** Notes that the book has just been read from the connection of {@code source}. */
+    void onUpdate(Freshness source) {
+        freshness = source;
+        ownConfirmedNs = source.getUpdateTimeNs();
+        isFromPresentConnection = true;
+    }
+
+    /** A new server's confirmations say nothing about a book until it has sent it. */
+    void detachFromConnection() {
+        if (freshness != null) {
+            ownConfirmedNs = getConfirmedNs(freshness);
+            isFromPresentConnection = false;
+        }
+    }
+
+    private long getConfirmedNs(Freshness source) {
+        return isFromPresentConnection ? Math.max(ownConfirmedNs, source.getConfirmedNs()) : ownConfirmedNs;
     }
 
     public void setLastEvent(long sequence, long timestampNs) {
@@ -108,14 +162,14 @@ public final class Book implements BookView {
         this.stale = stale;
     }
 
-    /** Overwrites this book with {@code source}, a book of the same symbol, and returns this book. */
+    /** Overwrites this book with {@code source}, a book of the same symbol, and returns it. A copy does not age. */
     public Book copyFrom(Book source) {
         bids.copyFrom(source.bids);
         asks.copyFrom(source.asks);
         setLastEvent(source.sequence, source.timestampNs);
         setTrades(source.volume, source.tradeCount, source.lastTradePrice, source.lastTradeQuantity);
         status = source.status;
-        stale = source.stale;
+        stale = source.isStale();
         return this;
     }
 

@@ -5,12 +5,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.BookConfirmationDecoder;
 import com.wakefield.wex.protocol.codec.BookUpdateDecoder;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.OpenFeedEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeBookEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeRejectedDecoder;
 import com.wakefield.wex.protocol.codec.UnsubscribeBookEncoder;
+import com.wakefield.wex.protocol.codec.UpdateTimeDecoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
@@ -33,16 +35,24 @@ public final class FeedClient implements AutoCloseable {
     /** After a silence, most books are sent within an interval anyway. The others are requested after this delay. */
     private static final long RESUME_DELAY_NS = MILLISECONDS.toNanos(250);
 
+    /** Bounds the scans of a client whose books expire one after another. */
+    private static final long MIN_EXPIRY_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(20);
+
     /** The codec's scratch memory is shared, so that it stays in the CPU cache when a thread has many clients. */
     private static final ThreadLocal<BookCodec> CODEC = ThreadLocal.withInitial(BookCodec::new);
 
+    private final EventLoop loop;
     private final Conflation conflation;
+    private final Freshness freshness;
     private final FeedListener listener;
     private final RetransmissionAllowance retransmissionAllowance;
     private final FeedConnector connector;
     private final Long2ObjectHashMap<Subscription> subscriptions = new Long2ObjectHashMap<>();
     private final BookUpdateDecoder updateDecoder = new BookUpdateDecoder();
+    private final UpdateTimeDecoder updateTimeDecoder = new UpdateTimeDecoder();
+    private final BookConfirmationDecoder confirmationDecoder = new BookConfirmationDecoder();
     private final Timer resumeTimer;
+    private final Timer expiryTimer;
 
     /** The books to prefetch, or null after the subscriptions have changed. */
     private Subscription @Nullable [] prefetchedSubscriptions;
@@ -53,18 +63,36 @@ public final class FeedClient implements AutoCloseable {
     private boolean subscribedToAll;
     private long prefetchedReadNs;
 
+    /** No book that the listener knows as current expires before this time. */
+    private long nextExpiryNs = Long.MAX_VALUE;
+
+    private boolean hasExpiredBooks;
+
     private static final class Subscription {
         private final Book book;
         private boolean hasImage;
 
+        /** What the listener was last told. */
+        private boolean isReportedStale = true;
+
+        private boolean isRemoved;
+
         Subscription(long symbol, int depth) {
             book = new Book(symbol, depth);
+        }
+
+        void markRemoved() {
+            isRemoved = true;
+            book.detachFromConnection();
         }
     }
 
     /** Starts to connect. Subscriptions can be made at once. */
     public FeedClient(EventLoop loop, FeedOptions options, FeedListener listener) {
+        this.loop = loop;
         this.conflation = options.conflation();
+        this.freshness = new Freshness(loop.getClock(), conflation);
+        this.expiryTimer = loop.createTimer(this::checkExpiryUnlessPaused);
         this.listener = listener;
         this.retransmissionAllowance = new RetransmissionAllowance(conflation, options.failover());
         this.resumeTimer = loop.createTimer(this::requestStaleBooks);
@@ -95,12 +123,16 @@ public final class FeedClient implements AutoCloseable {
     public void unsubscribe(long symbol) {
         if (symbol == Symbols.ALL) {
             subscribedToAll = false;
+            subscriptions.values().forEach(Subscription::markRemoved);
             subscriptions.clear();
         } else if (subscribedToAll) {
             throw new IllegalStateException(
                     "cannot unsubscribe from " + Symbols.decode(symbol) + " while subscribed to all symbols");
         }
-        subscriptions.remove(symbol);
+        Subscription removed = subscriptions.remove(symbol);
+        if (removed != null) {
+            removed.markRemoved();
+        }
         prefetchedSubscriptions = null;
         Connection connection = connector.findConnection();
         if (connection != null) {
@@ -126,15 +158,19 @@ public final class FeedClient implements AutoCloseable {
 
     /**
      * Pauses or resumes reading. The server conflates meanwhile, so the books are soon current again. A pause does not
-     * count as the server's silence.
+     * count as the server's silence, but the books age.
      */
     public void setReadEnabled(boolean enabled) {
         connector.setReadEnabled(enabled);
+        if (enabled) {
+            expiryTimer.schedule(0);
+        }
     }
 
     @Override
     public void close() {
         resumeTimer.cancel();
+        expiryTimer.dispose();
         connector.close();
     }
 
@@ -151,7 +187,7 @@ public final class FeedClient implements AutoCloseable {
 
     private void requestStaleBooks() {
         subscriptions.values().stream()
-                .filter(subscription -> subscription.book.isStale())
+                .filter(subscription -> subscription.book.isMarkedStale())
                 .forEach(this::requestImage);
     }
 
@@ -185,12 +221,14 @@ public final class FeedClient implements AutoCloseable {
             subscription = findOrAddSubscription(update.symbol());
         }
         Book book = subscription.book;
+        reportIfExpired(subscription);
         long changedSinceNs = update.changedSinceNs() != 0 ? update.changedSinceNs() : book.getTimestampNs();
         if (CODEC.get()
                 .applyUpdate(frame.getBuffer(), frame.getPayloadOffset(update), frame.getPayloadLength(update), book)) {
             subscription.hasImage = true;
             book.setStale(Booleans.decode(update.stale()));
-            listener.onBook(book, changedSinceNs);
+            book.onUpdate(freshness);
+            reportBook(subscription, changedSinceNs, loop.getNowNs());
         } else {
             requestImage(subscription);
             markStale(subscription);
@@ -203,11 +241,94 @@ public final class FeedClient implements AutoCloseable {
         }
     }
 
+    private void onUpdateTime(Connection connection, long timeNs) {
+        long previousConfirmedNs = freshness.getConfirmedNs();
+        freshness.onUpdateTime(timeNs, freshness.readClockNs());
+        onConfirmedTimeChange(connection, previousConfirmedNs);
+    }
+
+    private void onConfirmation(Connection connection, BookConfirmationDecoder confirmation) {
+        long nowNs = freshness.readClockNs();
+        if (nowNs > nextExpiryNs) {
+            reportStaleChanges();
+        }
+        long previousConfirmedNs = freshness.getConfirmedNs();
+        freshness.onConfirmation(confirmation.timeNs(), confirmation.lagMs(), nowNs);
+        if (hasExpiredBooks && nowNs - freshness.getConfirmedNs() <= freshness.getMaxAgeNs()) {
+            reportStaleChanges();
+        }
+        onConfirmedTimeChange(connection, previousConfirmedNs);
+    }
+
+    private void onConfirmedTimeChange(Connection connection, long previousConfirmedNs) {
+        if (freshness.getConfirmedNs() < previousConfirmedNs) {
+            scheduleExpiryCheck(freshness.getConfirmedNs() + freshness.getMaxAgeNs());
+        }
+        freshness.sendProbeIfOverdue(connection, loop.getNowNs());
+        connector.setLagNs(freshness.getLagNs());
+    }
+
     private void markStale(Subscription subscription) {
-        Book book = subscription.book;
-        if (subscription.hasImage && !book.isStale()) {
-            book.setStale(true);
-            listener.onBook(book, book.getTimestampNs());
+        reportIfExpired(subscription);
+        subscription.book.setStale(true);
+        if (!subscription.isReportedStale) {
+            reportBook(subscription, subscription.book.getTimestampNs(), loop.getNowNs());
+        }
+    }
+
+    private void reportIfExpired(Subscription subscription) {
+        if (!subscription.isReportedStale && loop.getNowNs() > subscription.book.getExpiryNs()) {
+            reportBook(subscription, subscription.book.getTimestampNs(), loop.getNowNs());
+        }
+    }
+
+    private void checkExpiryUnlessPaused() {
+        if (connector.isReadEnabled()) {
+            reportStaleChanges();
+        }
+    }
+
+    /** Reports the books that have expired, or have been confirmed again without an update. */
+    private void reportStaleChanges() {
+        long nowNs = freshness.readClockNs();
+        nextExpiryNs = Long.MAX_VALUE;
+        hasExpiredBooks = false;
+        // Iterates over a copy, because the listener may subscribe or unsubscribe.
+        for (Subscription subscription : List.copyOf(subscriptions.values())) {
+            Book book = subscription.book;
+            if (!subscription.hasImage || book.isMarkedStale()) {
+                continue;
+            }
+            if (subscription.isReportedStale != (nowNs > book.getExpiryNs())) {
+                reportBook(subscription, book.getTimestampNs(), nowNs);
+            } else {
+                trackExpiry(subscription, nowNs);
+            }
+        }
+    }
+
+    private void reportBook(Subscription subscription, long changedSinceNs, long nowNs) {
+        trackExpiry(subscription, nowNs);
+        // An earlier call of the listener may have unsubscribed.
+        if (!subscription.isRemoved) {
+            listener.onBook(subscription.book, changedSinceNs);
+        }
+    }
+
+    private void trackExpiry(Subscription subscription, long nowNs) {
+        long expiryNs = subscription.book.getExpiryNs();
+        subscription.isReportedStale = subscription.book.isMarkedStale() || nowNs > expiryNs;
+        if (subscription.isReportedStale) {
+            hasExpiredBooks |= !subscription.book.isMarkedStale();
+        } else {
+            scheduleExpiryCheck(expiryNs);
+        }
+    }
+
+    private void scheduleExpiryCheck(long expiryNs) {
+        if (expiryNs < nextExpiryNs) {
+            nextExpiryNs = expiryNs;
+            expiryTimer.schedule(Math.max(MIN_EXPIRY_CHECK_INTERVAL_NS, expiryNs + 1 - loop.getNowNs()));
         }
     }
 
@@ -223,6 +344,8 @@ public final class FeedClient implements AutoCloseable {
                     .formatVersion(BookCodec.FORMAT_VERSION)
                     .intervalMs(conflation.intervalMs())
                     .depth((short) conflation.depth());
+            subscriptions.values().forEach(subscription -> subscription.book.detachFromConnection());
+            freshness.onActivate(connection);
             subscriptions.values().forEach(FeedClient.this::requestImage);
             if (subscribedToAll) {
                 sendSubscribe(Symbols.ALL, 0);
@@ -243,6 +366,11 @@ public final class FeedClient implements AutoCloseable {
         @Override
         public void onPacketLoss() {
             retransmissionAllowance.onPacketLoss();
+        }
+
+        @Override
+        public void onPong(Connection connection) {
+            freshness.sendProbeWithPong(connection, loop.getNowNs());
         }
 
         @Override
@@ -273,6 +401,10 @@ public final class FeedClient implements AutoCloseable {
                     prefetchOncePerRead(connection);
                     onUpdate(frame);
                 }
+                case UpdateTimeDecoder.TEMPLATE_ID ->
+                    onUpdateTime(connection, frame.decode(updateTimeDecoder).timeNs());
+                case BookConfirmationDecoder.TEMPLATE_ID ->
+                    onConfirmation(connection, frame.decode(confirmationDecoder));
                 case SubscribeRejectedDecoder.TEMPLATE_ID -> onRejected(frame.decode(new SubscribeRejectedDecoder()));
                 default -> throw frame.createUnexpectedTypeException();
             }

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the server of a {@link FeedClient} or a relay, and fails over make-before-break: the connection to a silent
  * or unready server stays open until a better server has answered. When a whole tier of relays pauses, its subscribers
- * therefore resume on their old connections, without a reconnection storm.
+ * therefore resume on their old connections, without a reconnection storm. A server that lags is left in the same way.
  */
 public final class FeedConnector implements AutoCloseable {
     /** One read can take a whole credit window, so that a busy relay's long iterations do not throttle its upstream. */
@@ -43,6 +43,9 @@ public final class FeedConnector implements AutoCloseable {
     private static final int SILENCE_CONFIRMATION_COUNT = 20;
 
     private static final int NO_PARTITION = -1;
+
+    /** TCP's handshake, the challenge, and the status. */
+    private static final int ATTEMPT_ROUND_TRIP_COUNT = 3;
 
     /** Receives the events of the active connection. */
     public interface Handler {
@@ -62,6 +65,9 @@ public final class FeedConnector implements AutoCloseable {
 
         /** TCP has not connected within a round trip. A paused server does not cause that, since its kernel answers. */
         default void onPacketLoss() {}
+
+        /** A pong is about to be written, whose packet other messages can share. */
+        default void onPong(Connection connection) {}
 
         /** The silent connection has input again. */
         default void onResume() {}
@@ -83,6 +89,7 @@ public final class FeedConnector implements AutoCloseable {
     private final Handler handler;
 
     private final AttemptSchedule schedule;
+    private final MoveSchedule moveSchedule;
     private final Timer attemptTimer;
     private final Timer fastRetryTimer;
     private final Timer silenceTimer;
@@ -111,6 +118,7 @@ public final class FeedConnector implements AutoCloseable {
         this.failover = failover;
         this.handler = handler;
         this.schedule = new AttemptSchedule(failover);
+        this.moveSchedule = new MoveSchedule(loop, failover, this::tryFresherServer);
         this.attemptTimer = loop.createTimer(this::startOrAbortAttempt);
         this.fastRetryTimer = loop.createTimer(this::retryUnlessConnected);
         this.silenceTimer = loop.createTimer(this::checkSilence);
@@ -140,6 +148,16 @@ public final class FeedConnector implements AutoCloseable {
         return active == null || active.silent ? PartitionSet.ALL : active.missingPartitions;
     }
 
+    /** Returns whether the server was ready, and clearly did not lag, when it last sent its status. */
+    public boolean hasFreshServer() {
+        return ready && active != null && active.isFresh();
+    }
+
+    /** Sets how far the books of the active connection are behind. While they lag, a fresher server is sought. */
+    public void setLagNs(long lagNs) {
+        moveSchedule.setLagNs(lagNs);
+    }
+
     /** Also prefers a server that lacks fewer of {@code partitions}, whatever else it lacks. */
     public void setUsedPartitions(PartitionSet partitions) {
         usedPartitions = partitions;
@@ -151,7 +169,7 @@ public final class FeedConnector implements AutoCloseable {
         nextServerIndex %= servers.size();
     }
 
-    /** Moves from a ready server to the first of the list if that is ready too, which undoes a failover. */
+    /** Moves from a ready server to the first of the list if that is ready and fresh, which undoes a failover. */
     public void returnToFirstServer() {
         if (ready && candidate == null && !servers.get(0).equals(findServer())) {
             nextServerIndex = 0;
@@ -175,6 +193,10 @@ public final class FeedConnector implements AutoCloseable {
         return active != null && active.isFallback();
     }
 
+    boolean isReadEnabled() {
+        return readEnabled;
+    }
+
     void setReadEnabled(boolean enabled) {
         boolean resumes = enabled && !readEnabled;
         readEnabled = enabled;
@@ -195,6 +217,13 @@ public final class FeedConnector implements AutoCloseable {
         if (active != null) {
             active.connection.close();
             active = null;
+        }
+    }
+
+    /** An unready connector makes attempts anyway. */
+    private void tryFresherServer() {
+        if (ready && readEnabled && candidate == null && servers.size() > 1) {
+            startOrAbortAttempt();
         }
     }
 
@@ -301,6 +330,7 @@ public final class FeedConnector implements AutoCloseable {
         private final Endpoint server;
         private final int fallbackPartition;
         private final Connection connection;
+        private final long startNs = loop.getNowNs();
         private final FeedPingDecoder pingDecoder = new FeedPingDecoder();
         private final FeedPongEncoder pongEncoder = new FeedPongEncoder();
         private PartitionSet missingPartitions = PartitionSet.ALL;
@@ -310,6 +340,8 @@ public final class FeedConnector implements AutoCloseable {
         private boolean silent;
         private boolean awaitsPong;
         private long resumeDeadlineNs;
+        private long roundTripNs;
+        private long serverLagNs;
 
         Link(Endpoint server, int fallbackPartition) {
             this.server = server;
@@ -330,6 +362,7 @@ public final class FeedConnector implements AutoCloseable {
                 connection
                         .append(pongEncoder)
                         .position(frame.decode(pingDecoder).position());
+                handler.onPong(connection);
                 // The server infers the read rate from the timing of pongs, so they must not be batched.
                 connection.flush();
             } else if (frame.getType() == FeedPongDecoder.TEMPLATE_ID) {
@@ -374,6 +407,10 @@ public final class FeedConnector implements AutoCloseable {
             }
             hasLocalOutage = Booleans.decode(status.localOutage());
             serverReady = Booleans.decode(status.ready());
+            serverLagNs = MILLISECONDS.toNanos(status.lagMs());
+            if (this == candidate) {
+                roundTripNs = (loop.getNowNs() - startNs) / ATTEMPT_ROUND_TRIP_COUNT;
+            }
             decodePartitions(frame, status);
             if (isFallback() && !missingPartitions.contains(fallbackPartition)) {
                 serverReady = true;
@@ -388,7 +425,8 @@ public final class FeedConnector implements AutoCloseable {
             } else if (this == candidate && isBetterThanActive()) {
                 activate();
             } else if (this == candidate) {
-                connection.disconnect(DisconnectReason.CLOSED, "the server is not ready");
+                connection.disconnect(
+                        DisconnectReason.CLOSED, serverReady ? "the server lags" : "the server is not ready");
             } else {
                 onStateChange();
             }
@@ -404,10 +442,18 @@ public final class FeedConnector implements AutoCloseable {
                     : PartitionSet.decode(Arrays.copyOf(bitmaps, missingLength));
         }
 
+        private boolean isFresh() {
+            return serverLagNs + roundTripNs < MoveSchedule.RECOVERY_LAG_NS;
+        }
+
         private boolean isBetterThanActive() {
+            if (active == null || active.silent) {
+                return true;
+            }
+            if (missingPartitions.equals(active.missingPartitions)) {
+                return isFresh() && (serverReady || moveSchedule.isLagging());
+            }
             return serverReady
-                    || active == null
-                    || active.silent
                     || missingPartitions.isSmallerOutageThan(
                             active.missingPartitions,
                             usedPartitions.isEmpty() ? active.subscribedPartitions : usedPartitions);
@@ -417,6 +463,7 @@ public final class FeedConnector implements AutoCloseable {
             Link previous = active;
             active = this;
             candidate = null;
+            moveSchedule.setLagNs(0);
             setReadEnabled(readEnabled);
             handler.onActivate(connection);
             if (previous != null) {

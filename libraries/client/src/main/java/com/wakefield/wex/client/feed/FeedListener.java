@@ -8,7 +8,8 @@ import com.wakefield.wex.transport.Endpoint;
 @FunctionalInterface
 public interface FeedListener {
     /**
-     * {@code book} has changed or {@linkplain Book#isStale become stale}. The client reuses it for the next update.
+     * {@code book} has changed, or {@link Book#isStale} has. The client reuses it for the next update. If the thread
+     * was blocked or reading was paused, a book that became stale meanwhile is reported before its next update.
      *
      * @param changedSinceNs a lower bound on the timestamps of the events since the previous call for this symbol, or 0
      *     if unknown; the time elapsed since then is how far behind the previous book was

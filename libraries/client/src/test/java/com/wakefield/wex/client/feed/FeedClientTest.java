@@ -6,11 +6,13 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.BookAgeProbeDecoder;
 import com.wakefield.wex.protocol.codec.BookUpdateEncoder;
 import com.wakefield.wex.protocol.codec.BooleanType;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.FeedStatusEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeBookDecoder;
+import com.wakefield.wex.protocol.codec.UpdateTimeEncoder;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.Acceptor;
@@ -35,6 +37,7 @@ class FeedClientTest implements Acceptor, ConnectionHandler {
     private final SimulatedProcess server = simulation.startProcess("relay");
     private final List<String> requests = new ArrayList<>();
     private Connection connection;
+    private long probeTimeNs;
 
     @Test
     void shouldResynchronizeOnlyTheSymbolOfADamagedUpdate() {
@@ -68,6 +71,7 @@ class FeedClientTest implements Acceptor, ConnectionHandler {
         book.getBids().addLevel(price, MarketRules.MAX_QUANTITY, 1);
         DirectBuffer image = new BookCodec().encodeImage(book);
         image.byteArray()[image.capacity() / 2] ^= (byte) flippedBits;
+        server.execute(() -> connection.append(new UpdateTimeEncoder()).timeNs(probeTimeNs));
         server.execute(() -> connection
                 .append(new BookUpdateEncoder(), image, 0, image.capacity())
                 .symbol(symbol)
@@ -93,6 +97,8 @@ class FeedClientTest implements Acceptor, ConnectionHandler {
         if (frame.getType() == SubscribeBookDecoder.TEMPLATE_ID) {
             SubscribeBookDecoder request = frame.decode(new SubscribeBookDecoder());
             requests.add(Symbols.decode(request.symbol()) + " from " + request.minSequence());
+        } else if (frame.getType() == BookAgeProbeDecoder.TEMPLATE_ID) {
+            probeTimeNs = frame.decode(new BookAgeProbeDecoder()).timeNs();
         }
     }
 

@@ -4,6 +4,7 @@ import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.BookSide;
 import com.wakefield.wex.client.feed.TradingStatus;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * The latest book of each topic, as records of 64-bit words in one array. Objects would cost several dependent cache
@@ -39,6 +40,9 @@ public final class BookRecords {
     public static final long STATE_MASK = 1L << STATE_WORD;
     public static final int WORD_COUNT = BIDS_WORD + WORDS_PER_LEVEL * Book.MAX_DEPTH;
 
+    /** Kept apart from the stale bits, which belong to the source. */
+    private final BitSet overdueTopics = new BitSet();
+
     private long[] words = new long[0];
 
     BookRecords() {}
@@ -53,8 +57,14 @@ public final class BookRecords {
         return wordIndex == STATE_WORD && (value & STALE_BIT) != 0;
     }
 
-    public long getWord(int topicIndex, int wordIndex) {
-        return words[topicIndex * WORD_COUNT + wordIndex];
+    /** Returns a word as readers get it: an overdue book is stale. */
+    public long getPublishedWord(int topicIndex, int wordIndex) {
+        long word = getWord(topicIndex, wordIndex);
+        return wordIndex == STATE_WORD && overdueTopics.get(topicIndex) ? word | STALE_BIT : word;
+    }
+
+    public boolean hasStaleMark(int topicIndex) {
+        return isStaleMark(STATE_WORD, getWord(topicIndex, STATE_WORD));
     }
 
     public void setWord(int topicIndex, int wordIndex, long value) {
@@ -100,15 +110,21 @@ public final class BookRecords {
                 | writeSide(topicIndex, ASKS_WORD, book.getAsks(), depth);
     }
 
-    /** Sets the stale bit to {@code stale}, and returns the mask of the words that changed. */
-    long setStale(int topicIndex, boolean stale) {
-        long state = getWord(topicIndex, STATE_WORD);
-        return updateWord(topicIndex, STATE_WORD, stale ? state | STALE_BIT : state & ~STALE_BIT);
+    /** Sets the stale bit, and returns the mask of the words that changed. */
+    long markStale(int topicIndex) {
+        return updateWord(topicIndex, STATE_WORD, getWord(topicIndex, STATE_WORD) | STALE_BIT);
+    }
+
+    /** Returns the mask of the published words that changed. */
+    long setOverdue(int topicIndex, boolean overdue) {
+        long previousState = getPublishedWord(topicIndex, STATE_WORD);
+        overdueTopics.set(topicIndex, overdue);
+        return previousState == getPublishedWord(topicIndex, STATE_WORD) ? 0 : STATE_MASK;
     }
 
     /** Overwrites {@code target}, except for its symbol. */
     void readBook(int topicIndex, int depth, Book target) {
-        long state = getWord(topicIndex, STATE_WORD);
+        long state = getPublishedWord(topicIndex, STATE_WORD);
         long lastTrade = getWord(topicIndex, LAST_TRADE_WORD);
         target.setLastEvent(getSequence(topicIndex), getTimestampNs(topicIndex));
         target.setStatus(TradingStatus.fromCode(state >>> 1));
@@ -117,6 +133,10 @@ public final class BookRecords {
                 (lastTrade >>> Integer.SIZE));
         readSide(topicIndex, BIDS_WORD, depth, target.getBids());
         readSide(topicIndex, ASKS_WORD, depth, target.getAsks());
+    }
+
+    private long getWord(int topicIndex, int wordIndex) {
+        return words[topicIndex * WORD_COUNT + wordIndex];
     }
 
     private long writeSide(int topicIndex, int firstWordIndex, BookSide side, int depth) {

@@ -1,5 +1,7 @@
 package com.wakefield.wex.marketdata.conflation;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.Conflation;
 import com.wakefield.wex.config.Listing;
@@ -7,7 +9,6 @@ import com.wakefield.wex.marketdata.quota.Quota;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,7 +17,10 @@ import org.agrona.collections.Long2LongHashMap;
 
 /** Distributes the books of one {@link BookSource} to the sessions of a node, independently of their protocol. */
 public final class Conflator {
+    private static final int MAX_LAG_MS = 60_000;
+
     private final EventLoop loop;
+    private final BookSource source;
     private final FeedQuotas accountQuotas;
     private final FeedQuotas nodeQuotas = new FeedQuotas(FeedLimits.NONE);
     private final BookTopics topics;
@@ -29,12 +33,12 @@ public final class Conflator {
     private final BitSet awaitedTopics = new BitSet();
     private final Set<SubscriptionRequests> listingListeners = new LinkedHashSet<>();
     private final Long2LongHashMap partitionsBySymbol = new Long2LongHashMap(Integer.MIN_VALUE);
-    private final List<Runnable> ageChecks = new ArrayList<>();
     private long changeCount;
 
     /** The index of a topic is that of its symbol in {@code listings}. */
     public Conflator(EventLoop loop, List<Listing> listings, BookSource source, FeedLimits limits) {
         this.loop = loop;
+        this.source = source;
         this.accountQuotas = new FeedQuotas(limits);
         this.topics = new BookTopics(source);
         this.scheduler = new RoundScheduler(loop);
@@ -79,33 +83,34 @@ public final class Conflator {
         markChanged(topicIndex, depth, topics.getRecords().writeBook(topicIndex, book, depth), changedSinceNs);
     }
 
-    /** Tells the topic's subscribers that its upstream is lost. Returns whether it was not stale before. */
-    public boolean markStale(int topicIndex) {
-        return setStale(topicIndex, true);
+    /** Tells the topic's subscribers that its upstream is lost. The source's next image clears that. */
+    public void markStale(int topicIndex) {
+        markStateChanged(topicIndex, topics.getRecords().markStale(topicIndex));
     }
 
-    /** Runs {@code check} before books are sent to a subscriber. After a pause, its timer would run too late. */
-    public void addAgeCheck(Runnable check) {
-        ageChecks.add(check);
+    /** Sets whether the topic is sent as stale, whatever the source says of it, because it may be too old. */
+    public void setOverdue(int topicIndex, boolean overdue) {
+        markStateChanged(topicIndex, topics.getRecords().setOverdue(topicIndex, overdue));
     }
 
-    void runAgeChecks() {
-        for (int index = 0; index < ageChecks.size(); index++) {
-            ageChecks.get(index).run();
-        }
+    /** See {@link BookSource#refreshConfirmedNs}. */
+    public long refreshConfirmedNs() {
+        return source.refreshConfirmedNs(loop.getNowNs());
     }
 
-    public void clearStaleMark(int topicIndex) {
-        setStale(topicIndex, false);
+    /** Returns {@link BookSource#getLagNs} as the field {@code lagMs}. */
+    public int getLagMs() {
+        return (int) Math.min(MAX_LAG_MS, NANOSECONDS.toMillis(source.getLagNs(loop.getNowNs())));
     }
 
-    private boolean setStale(int topicIndex, boolean stale) {
-        BookRecords records = topics.getRecords();
-        long wordMask = records.setStale(topicIndex, stale);
+    private void markStateChanged(int topicIndex, long wordMask) {
         if (wordMask != 0) {
-            markChanged(topicIndex, topics.getAvailableDepth(topicIndex), wordMask, records.getTimestampNs(topicIndex));
+            markChanged(
+                    topicIndex,
+                    topics.getAvailableDepth(topicIndex),
+                    wordMask,
+                    topics.getRecords().getTimestampNs(topicIndex));
         }
-        return wordMask != 0;
     }
 
     /**
@@ -130,6 +135,7 @@ public final class Conflator {
         Quota connections = accountQuotas.getConnections();
         sink.addGauge("feed_connections", "The connections of subscribers, child relays and consoles.", (double)
                 (connections.getTotalAmount() + nodeQuotas.getConnections().getTotalAmount()));
+        sink.addGauge("feed_lag_seconds", "The age of the slowest responsive upstream's books.", getLagMs() / 1e3);
         sink.addGauge("feed_subscribers", "The connections of feed accounts.", (double) connections.getTotalAmount());
         sink.addGauge("feed_max_connections", "The most feed connections that one account can have.", (double)
                 connections.getMaxAccountAmount());

@@ -39,6 +39,7 @@ public final class SubscriberSession {
     private final CreditWindow window;
     private final SubscriptionTable subscriptions = new SubscriptionTable();
     private final SubscriptionRequests requests;
+    private final ProbeEcho echo = new ProbeEcho();
     /** Null after the subscriptions have changed. */
     private @Nullable PartitionSet partitions;
 
@@ -47,6 +48,13 @@ public final class SubscriberSession {
     private long lastRoundNs;
     private boolean imageScanDue;
     private boolean ranRoundEarly;
+
+    // The state of the write that continueRound is preparing.
+    private long sourceConfirmedNs;
+    private boolean hasSentBook;
+
+    /** The conflator's change count at which {@link #hasUnsentChange} was last false. */
+    private long scannedChangeCount = -1;
 
     SubscriberSession(
             EventLoop loop,
@@ -85,6 +93,27 @@ public final class SubscriberSession {
         } else {
             continueRound();
         }
+    }
+
+    /** Starts or continues the confirmations. {@code timeNs} was the subscriber's time when it sent the probe. */
+    public void onProbe(long timeNs) {
+        echo.onProbe(timeNs, loop.getClock().getMonotonicNs());
+    }
+
+    /** Sends a confirmation in place of a heartbeat, if the subscriber has asked for them. Returns whether it did. */
+    public boolean trySendConfirmation() {
+        if (echo.hasProbe()) {
+            long confirmedNs = conflator.refreshConfirmedNs();
+            if (!hasUnsentChange()) {
+                echo.confirmBooks(confirmedNs);
+            }
+        }
+        if (!echo.hasConfirmation()) {
+            return false;
+        }
+        sink.sendConfirmation(echo.takeConfirmation());
+        sink.flush();
+        return true;
     }
 
     /** Returns the partitions of the subscribed symbols. */
@@ -173,6 +202,7 @@ public final class SubscriberSession {
     private void startRound() {
         lastRoundNs = loop.getNowNs();
         roundRemainingCount = subscriptions.getRowCount();
+        echo.startPass(conflator.refreshConfirmedNs(), roundRemainingCount);
         continueRound();
     }
 
@@ -196,19 +226,47 @@ public final class SubscriberSession {
         if (roundRemainingCount > 0) {
             roundRemainingCount = subscriptions.getRowCount();
         }
+        echo.restartUnfinishedPass(subscriptions.getRowCount());
     }
 
     private void continueRound() {
-        conflator.runAgeChecks();
+        sourceConfirmedNs = conflator.refreshConfirmedNs();
+        hasSentBook = false;
         // A pong can shrink the window below the bytes that no ping follows yet.
         sendPingIfDue();
         if (imageScanDue) {
             sendImages();
         }
+        int unvisitedCount = roundRemainingCount;
         while (roundRemainingCount > 0 && window.hasCredit()) {
             sendChangedBooks();
         }
+        echo.continuePass(sourceConfirmedNs, unvisitedCount - roundRemainingCount);
+        // Without a book, the confirmation waits for the heartbeat's packet.
+        if (hasSentBook && echo.hasNewConfirmation()) {
+            sink.sendConfirmation(echo.takeConfirmation());
+        }
         sink.flush();
+    }
+
+    private boolean hasUnsentChange() {
+        if (imageScanDue) {
+            return true;
+        }
+        if (scannedChangeCount != conflator.getChangeCount()) {
+            for (int row = 0; row < subscriptions.getRowCount(); row++) {
+                if (isChanged(row)) {
+                    return true;
+                }
+            }
+            scannedChangeCount = conflator.getChangeCount();
+        }
+        return false;
+    }
+
+    private boolean isChanged(int row) {
+        long sentVersion = subscriptions.getSentVersion(row);
+        return sentVersion != NO_VERSION && sentVersion != topics.getVersion(subscriptions.getTopicIndex(row));
     }
 
     private void sendImages() {
@@ -242,8 +300,7 @@ public final class SubscriberSession {
         for (batch.count = 0; roundRemainingCount > 0 && !batch.isFull(); roundRemainingCount--) {
             int row = nextRow < rowCount ? nextRow : 0;
             int topicIndex = subscriptions.getTopicIndex(row);
-            long sentVersion = subscriptions.getSentVersion(row);
-            if (sentVersion != NO_VERSION && sentVersion != topics.getVersion(topicIndex) && isAvailable(topicIndex)) {
+            if (isChanged(row) && isAvailable(topicIndex)) {
                 batch.addBook(row, topicIndex);
             }
             nextRow = row + 1;
@@ -265,6 +322,10 @@ public final class SubscriberSession {
             DirectBuffer encodedBook = encodings.getEncoding(topicIndex, depth);
             subscriptions.setSentVersion(batch.rows[index], topics.getVersion(topicIndex));
             window.consumeCredit(encodedBook.capacity());
+            if (!hasSentBook && echo.hasProbe()) {
+                sink.sendUpdateTime(echo.convertToReaderNs(sourceConfirmedNs));
+            }
+            hasSentBook = true;
             sink.sendBook(encodedBook, batch.changedSinceNs[index]);
             sendPingIfDue();
         }

@@ -8,6 +8,12 @@ public interface UpdateSink {
     /** Sends a result of the session's {@link EncodingCache}, which is valid only during the call. */
     void sendBook(DirectBuffer encodedBook, long changedSinceNs);
 
+    /** States the time, on the subscriber's clock, up to which the following books are current. */
+    default void sendUpdateTime(long timeNs) {}
+
+    /** States the time, on the subscriber's clock, up to which all books that it has been sent are current. */
+    void sendConfirmation(long timeNs);
+
     /** Asks the subscriber to echo {@code position} when it has read this far. */
     void sendPing(long position);
 

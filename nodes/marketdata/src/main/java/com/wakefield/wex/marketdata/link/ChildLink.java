@@ -4,13 +4,15 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.marketdata.conflation.BookTopics;
+import com.wakefield.wex.marketdata.conflation.Conflator;
 import com.wakefield.wex.marketdata.conflation.CreditWindow;
+import com.wakefield.wex.marketdata.conflation.ProbeEcho;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.BookAgeProbeDecoder;
-import com.wakefield.wex.protocol.codec.BookAgeReplyEncoder;
+import com.wakefield.wex.protocol.codec.BookConfirmationEncoder;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.FeedPingEncoder;
 import com.wakefield.wex.protocol.codec.FeedPongDecoder;
@@ -19,7 +21,6 @@ import com.wakefield.wex.protocol.codec.SymbolListEncoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.EventLoop;
-import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -29,37 +30,29 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class ChildLink implements ConnectionHandler {
     private static final int MAX_SYMBOLS_PER_LIST = 1024;
-    private static final long NO_TIME = Long.MIN_VALUE;
 
     private final EventLoop loop;
     private final Connection connection;
     private final BookTopics topics;
     private final DifferenceBatch batch;
-    private final LongSupplier bookAgeNs;
+    private final Conflator conflator;
     private final ChildTopics child;
     private final CreditWindow window = new CreditWindow();
     private final int[] batchTopicIndexes = new int[DifferenceBatch.MAX_BOOK_COUNT];
     private final FeedPingEncoder pingEncoder = new FeedPingEncoder();
     private final FeedPongDecoder pongDecoder = new FeedPongDecoder();
     private final BookAgeProbeDecoder probeDecoder = new BookAgeProbeDecoder();
-    private final BookAgeReplyEncoder replyEncoder = new BookAgeReplyEncoder();
-
-    /** The time in the latest probe that no pass over the topics has started for. */
-    private long probeTimeNs = NO_TIME;
-
-    /** The time to reply with once {@code passRemainingCount} more topics have been visited. */
-    private long replyTimeNs = NO_TIME;
-
-    private int passRemainingCount;
+    private final BookConfirmationEncoder confirmationEncoder = new BookConfirmationEncoder();
+    private final ProbeEcho echo = new ProbeEcho();
     private int announcedTopicCount;
     private int nextTopicIndex;
     private boolean sendDue;
 
-    ChildLink(EventLoop loop, Connection connection, BookTopics topics, DifferenceBatch batch, LongSupplier bookAgeNs) {
-        this.bookAgeNs = bookAgeNs;
+    ChildLink(EventLoop loop, Connection connection, Conflator conflator, DifferenceBatch batch) {
+        this.conflator = conflator;
         this.loop = loop;
         this.connection = connection;
-        this.topics = topics;
+        this.topics = conflator.getTopics();
         this.batch = batch;
         this.child = new ChildTopics(topics);
         announceSymbols();
@@ -91,11 +84,8 @@ public final class ChildLink implements ConnectionHandler {
         if (announcedTopicCount < topics.getCount()) {
             announceSymbols();
         }
-        if (replyTimeNs == NO_TIME && probeTimeNs != NO_TIME) {
-            replyTimeNs = probeTimeNs - bookAgeNs.getAsLong();
-            probeTimeNs = NO_TIME;
-            passRemainingCount = child.getCount();
-        }
+        long confirmedNs = conflator.refreshConfirmedNs();
+        echo.startPass(confirmedNs, child.getCount());
         int remainingCount = child.getCount();
         while (remainingCount > 0 && window.hasCredit()) {
             int bookCount = 0;
@@ -112,10 +102,12 @@ public final class ChildLink implements ConnectionHandler {
                 sendPingIfDue();
             }
         }
-        passRemainingCount = Math.max(0, passRemainingCount - (child.getCount() - remainingCount));
-        if (replyTimeNs != NO_TIME && passRemainingCount == 0) {
-            connection.append(replyEncoder).timeNs(replyTimeNs);
-            replyTimeNs = NO_TIME;
+        echo.continuePass(confirmedNs, child.getCount() - remainingCount);
+        if (echo.hasNewConfirmation()) {
+            connection
+                    .append(confirmationEncoder)
+                    .timeNs(echo.takeConfirmation())
+                    .lagMs(conflator.getLagMs());
         }
     }
 
@@ -128,7 +120,8 @@ public final class ChildLink implements ConnectionHandler {
                 sendPingIfDue();
             }
             case BookAgeProbeDecoder.TEMPLATE_ID -> {
-                probeTimeNs = frame.decode(probeDecoder).timeNs();
+                echo.onProbe(
+                        frame.decode(probeDecoder).timeNs(), loop.getClock().getMonotonicNs());
                 sendDue = true;
             }
             case SubscribeTopicDecoder.TEMPLATE_ID -> onSubscribe(frame.decode(new SubscribeTopicDecoder()));
@@ -150,7 +143,11 @@ public final class ChildLink implements ConnectionHandler {
             throw new ProtocolException(
                     "SubscribeTopic: cannot serve " + Symbols.decode(request.symbol()) + " with depth " + depth);
         }
+        int previousCount = child.getCount();
         child.subscribe(topicIndex, request.topicId(), depth, request.minSequence());
+        if (child.getCount() != previousCount) {
+            echo.restartUnfinishedPass(child.getCount());
+        }
         sendDue = true;
     }
 

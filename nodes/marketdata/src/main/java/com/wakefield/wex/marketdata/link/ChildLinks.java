@@ -9,7 +9,6 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
 
 /** Passes a node's changed books to its child relays as soon as it has them, so that each tier adds little delay. */
 public final class ChildLinks implements Agent {
@@ -19,14 +18,11 @@ public final class ChildLinks implements Agent {
     private final EventLoop loop;
     private final Conflator conflator;
     private final DifferenceBatch batch;
-    private final LongSupplier bookAgeNs;
     private final Timer pacingTimer;
     private final List<ChildLink> links = new ArrayList<>();
     private long sentChangeCount;
 
-    /** {@code bookAgeNs} bounds the time that this node's unmarked books have taken since their publisher. */
-    public ChildLinks(EventLoop loop, Conflator conflator, LongSupplier bookAgeNs) {
-        this.bookAgeNs = bookAgeNs;
+    public ChildLinks(EventLoop loop, Conflator conflator) {
         this.loop = loop;
         this.conflator = conflator;
         this.batch = new DifferenceBatch(conflator);
@@ -35,7 +31,7 @@ public final class ChildLinks implements Agent {
 
     /** Returns the handler of a connection that has sent {@code OpenRelayLink}. */
     public ChildLink openLink(Connection connection) {
-        ChildLink link = new ChildLink(loop, connection, conflator.getTopics(), batch, bookAgeNs);
+        ChildLink link = new ChildLink(loop, connection, conflator, batch);
         links.add(link);
         return link;
     }

@@ -12,7 +12,6 @@ import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.BookDifferencesDecoder;
 import com.wakefield.wex.protocol.codec.BookDifferencesEncoder;
 import java.util.BitSet;
-import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -41,7 +40,6 @@ final class DifferenceBatch {
     private static final int MAX_LENGTH = MAX_BOOK_COUNT * (BookRecords.WORD_COUNT + 4) * (1 + LENGTH_MASK);
 
     private final Conflator conflator;
-    private final IntConsumer stateListener;
     private final BookTopics topics;
     private final BookRecords records;
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[MAX_LENGTH]);
@@ -58,12 +56,6 @@ final class DifferenceBatch {
     private long loadedSum;
 
     DifferenceBatch(Conflator conflator) {
-        this(conflator, topicIndex -> {});
-    }
-
-    /** {@code stateListener} gets the index of each topic whose status and stale mark a message has overwritten. */
-    DifferenceBatch(Conflator conflator, IntConsumer stateListener) {
-        this.stateListener = stateListener;
         this.conflator = conflator;
         this.topics = conflator.getTopics();
         this.records = topics.getRecords();
@@ -116,8 +108,14 @@ final class DifferenceBatch {
         outdatedTopics.or(topicIndexes);
     }
 
-    BitSet getOutdatedTopics() {
-        return outdatedTopics;
+    /** Returns whether readers have a book without a mark that the present parent's confirmations do not cover. */
+    boolean hasUnmarkedOutdatedBook() {
+        for (int index = outdatedTopics.nextSetBit(0); index >= 0; index = outdatedTopics.nextSetBit(index + 1)) {
+            if (topics.getAvailableDepth(index) > 0 && !records.hasStaleMark(index)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** A parent that lacks its upstream may have no image to send, and so no stale mark either. */
@@ -133,7 +131,7 @@ final class DifferenceBatch {
         writeInteger(wordMask == BookRecords.getWordMask(depth) ? 0 : child.getSequence(topicIndex));
         writeInteger(wordMask);
         for (; wordMask != 0; wordMask &= wordMask - 1) {
-            writeInteger(records.getWord(topicIndex, Long.numberOfTrailingZeros(wordMask)));
+            writeInteger(records.getPublishedWord(topicIndex, Long.numberOfTrailingZeros(wordMask)));
         }
         writeInteger(records.getTimestampNs(topicIndex) - topics.getChangedSinceNs(topicIndex, sentVersion));
         child.markSent(topicIndex);
@@ -167,9 +165,6 @@ final class DifferenceBatch {
         }
         long changedSinceNs = records.getTimestampNs(topicIndex) - readInteger();
         conflator.markChanged(topicIndex, depth, wordMask, changedSinceNs != 0 ? changedSinceNs : previousTimestampNs);
-        if ((wordMask & BookRecords.STATE_MASK) != 0) {
-            stateListener.accept(topicIndex);
-        }
         return changedSinceNs;
     }
 

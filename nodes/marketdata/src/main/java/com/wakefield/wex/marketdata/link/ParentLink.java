@@ -5,16 +5,18 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.client.feed.FailoverOptions;
 import com.wakefield.wex.client.feed.FeedConnector;
+import com.wakefield.wex.client.feed.MoveSchedule;
 import com.wakefield.wex.client.feed.PartitionSet;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.LinkErrors;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.marketdata.conflation.BookSource;
 import com.wakefield.wex.marketdata.conflation.BookTopics;
 import com.wakefield.wex.marketdata.conflation.Conflator;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.BookAgeProbeEncoder;
-import com.wakefield.wex.protocol.codec.BookAgeReplyDecoder;
+import com.wakefield.wex.protocol.codec.BookConfirmationDecoder;
 import com.wakefield.wex.protocol.codec.BookDifferencesDecoder;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.OpenRelayLinkEncoder;
@@ -61,7 +63,6 @@ public final class ParentLink {
     private final BookTopics topics;
     private final Runnable readyListener;
     private final DifferenceBatch batch;
-    private final LagMonitor lagMonitor;
     private final FeedConnector connector;
 
     /** The topics whose books come through this link, and those of them that the present parent has announced. */
@@ -79,12 +80,18 @@ public final class ParentLink {
 
     private final Timer intervalTimer;
 
-    /** A new parent whose books are older than this relay's sends neither images nor marks, but answers probes. */
-    private final Timer imageTimer;
-
     private final SubscribeTopicEncoder subscribeEncoder = new SubscribeTopicEncoder();
     private final BookAgeProbeEncoder probeEncoder = new BookAgeProbeEncoder();
-    private final BookAgeReplyDecoder replyDecoder = new BookAgeReplyDecoder();
+    private final BookConfirmationDecoder confirmationDecoder = new BookConfirmationDecoder();
+    private long confirmedNs;
+    private long parentLagNs;
+
+    /**
+     * Whether the link's books are sent as stale for their age. That keeps a slow partition out of the confirmations of
+     * the others, and tells the subscribers that send no probes.
+     */
+    private boolean overdue;
+
     private boolean hasSymbolList;
     private int siblingPartition;
 
@@ -103,10 +110,9 @@ public final class ParentLink {
         this.conflator = conflator;
         this.topics = conflator.getTopics();
         this.readyListener = readyListener;
-        this.lagMonitor = new LagMonitor(loop, name, conflator, linkTopics);
-        this.batch = new DifferenceBatch(conflator, lagMonitor::onStateUpdate);
+        this.confirmedNs = loop.getNowNs();
+        this.batch = new DifferenceBatch(conflator);
         this.intervalTimer = loop.createTimer(this::startNextInterval);
-        this.imageTimer = loop.createTimer(batch::markOutdatedBooksStale);
         this.connector = new FeedConnector(
                 loop,
                 parents,
@@ -115,7 +121,7 @@ public final class ParentLink {
                 FAILOVER,
                 new ConnectorHandler());
         loop.createTimer(connector::returnToFirstServer).scheduleRepeating(REBALANCE_INTERVAL_NS);
-        loop.createTimer(this::sendHeartbeat).scheduleRepeating(HEARTBEAT_INTERVAL_NS);
+        loop.createTimer(this::checkLagAndSendHeartbeat).scheduleRepeating(HEARTBEAT_INTERVAL_NS);
     }
 
     /** Returns whether the link has a responsive parent, which has all of its own upstream. */
@@ -129,11 +135,21 @@ public final class ParentLink {
     }
 
     /**
-     * Returns a bound on the age of this link's books that are not marked as stale. It is 0 for a sibling's books,
-     * because two siblings would add to each other's age without end.
+     * See {@link BookSource#refreshConfirmedNs}. A sibling's books do not count, because two siblings would hold back
+     * each other's time without end.
      */
-    public long getBookAgeNs() {
-        return connector.isResponsive() && !usesSibling() ? lagMonitor.getAgeNs() : 0;
+    public long refreshConfirmedNs(long nowNs) {
+        if (overdue != MoveSchedule.isLagging(nowNs - confirmedNs, overdue)) {
+            overdue = !overdue;
+            LOG.info("{}: an upstream link is {}", name, overdue ? "not current" : "current");
+            linkTopics.stream().forEach(topicIndex -> conflator.setOverdue(topicIndex, overdue));
+        }
+        return overdue || !connector.isResponsive() || usesSibling() ? nowNs : Math.min(nowNs, confirmedNs);
+    }
+
+    /** See {@link BookSource#getLagNs}. */
+    public long getLagNs(long nowNs) {
+        return connector.isResponsive() ? Math.max(nowNs - confirmedNs, usesSibling() ? 0 : parentLagNs) : 0;
     }
 
     public @Nullable Endpoint findParent() {
@@ -181,6 +197,12 @@ public final class ParentLink {
         }
     }
 
+    private void checkLagAndSendHeartbeat() {
+        refreshConfirmedNs(loop.getNowNs());
+        connector.setLagNs(getLagNs(loop.getNowNs()));
+        sendHeartbeat();
+    }
+
     private void sendHeartbeat() {
         Connection connection = connector.findConnection();
         if (connection != null && !connection.isWriteBlocked()) {
@@ -225,6 +247,7 @@ public final class ParentLink {
     private void addTopic(int topicIndex) {
         announcedTopics.set(topicIndex);
         linkTopics.set(topicIndex);
+        conflator.setOverdue(topicIndex, overdue);
         if (topics.getRequestedDepth(topicIndex) > 0) {
             updateSubscription(topicIndex);
         }
@@ -237,13 +260,23 @@ public final class ParentLink {
         }
     }
 
+    /** A new parent whose books are older than this relay's sends neither images nor marks, but confirmations. */
+    private void onConfirmation(BookConfirmationDecoder confirmation) {
+        parentLagNs = MILLISECONDS.toNanos(confirmation.lagMs());
+        if (overdue) {
+            batch.markOutdatedBooksStale();
+        }
+        if (!batch.hasUnmarkedOutdatedBook()) {
+            confirmedNs = confirmation.timeNs();
+            refreshConfirmedNs(loop.getNowNs());
+        }
+    }
+
     private final class ConnectorHandler implements FeedConnector.Handler {
         @Override
         public void onActivate(Connection connection) {
             batch.awaitImages(linkTopics);
-            if (!imageTimer.isScheduled()) {
-                imageTimer.schedule(lagMonitor.getRemainingNs());
-            }
+            parentLagNs = 0;
             announcedTopics.clear();
             siblingSymbols.clear();
             dirtyTopics.clear();
@@ -255,7 +288,6 @@ public final class ParentLink {
         @Override
         public void onInterrupt() {
             linkTopics.stream().forEach(conflator::markStale);
-            lagMonitor.onInterrupt();
         }
 
         @Override
@@ -270,8 +302,7 @@ public final class ParentLink {
         public void onFrame(Connection connection, Frame frame) {
             switch (frame.getType()) {
                 case BookDifferencesDecoder.TEMPLATE_ID -> onDifferences(frame);
-                case BookAgeReplyDecoder.TEMPLATE_ID ->
-                    lagMonitor.onConfirmation(frame.decode(replyDecoder).timeNs(), batch.getOutdatedTopics());
+                case BookConfirmationDecoder.TEMPLATE_ID -> onConfirmation(frame.decode(confirmationDecoder));
                 case SymbolListDecoder.TEMPLATE_ID -> onSymbolList(frame);
                 default -> throw frame.createUnexpectedTypeException();
             }

@@ -1,5 +1,7 @@
 package com.wakefield.wex.marketdata.websocket;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.wakefield.wex.client.feed.Book;
@@ -33,6 +35,11 @@ public final class FeedJson {
 
     static byte[] encodeHeartbeat() {
         return encodeMessage("heartbeat", json -> {});
+    }
+
+    static byte[] encodeConfirmation(long timeNs) {
+        long timeMs = Math.floorDiv(timeNs, MILLISECONDS.toNanos(1));
+        return encodeMessage("confirmation", json -> json.writeNumberField("time_ms", timeMs));
     }
 
     static byte[] encodeMove() {

@@ -1,5 +1,7 @@
 package com.wakefield.wex.marketdata.websocket;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,6 +18,9 @@ final class FeedRequest {
     private static final ObjectMapper MAPPER =
             new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
     private static final int DEFAULT_INTERVAL_MS = 100;
+
+    /** Leaves room in 64 bits of nanoseconds. */
+    private static final long MAX_PROBE_TIME_MS = 8_000_000_000_000L;
 
     private final JsonNode root;
 
@@ -70,6 +75,15 @@ final class FeedRequest {
             throw new IllegalArgumentException("min_sequences must be an object, and requires an array of symbols");
         }
         return getInteger(minSequences, Symbols.decode(symbol), 0, Long.MAX_VALUE);
+    }
+
+    /** Accepts a fraction, which {@code performance.now()} has. */
+    long getProbeTimeNs() {
+        JsonNode value = root.path("time_ms");
+        if (!value.isNumber() || value.doubleValue() < 0 || value.doubleValue() > MAX_PROBE_TIME_MS) {
+            throw new IllegalArgumentException("time_ms must be a number from 0 to " + MAX_PROBE_TIME_MS);
+        }
+        return MILLISECONDS.toNanos(value.longValue());
     }
 
     private static String requireText(JsonNode value, String description) {

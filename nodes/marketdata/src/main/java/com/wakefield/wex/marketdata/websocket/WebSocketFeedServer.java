@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.client.feed.Conflation;
+import com.wakefield.wex.client.feed.MoveSchedule;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
@@ -31,6 +32,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -50,6 +52,7 @@ public final class WebSocketFeedServer {
 
     private final EventLoop loop;
     private final Conflator conflator;
+    private final BooleanSupplier hasFresherSibling;
     private final EncodingCache encodings;
     private final @Nullable TlsServer tls;
     private final UnauthenticatedConnections<WebSocketConnection> unauthenticated =
@@ -63,7 +66,14 @@ public final class WebSocketFeedServer {
     private Map<String, Account> accountsByUsername = Map.of();
     private Readiness readiness = Readiness.STARTING;
 
-    public WebSocketFeedServer(EventLoop loop, ClusterConfig cluster, Endpoint endpoint, Conflator conflator) {
+    /** While {@code hasFresherSibling} holds, the clients are told to move, each after a random delay. */
+    public WebSocketFeedServer(
+            EventLoop loop,
+            ClusterConfig cluster,
+            Endpoint endpoint,
+            Conflator conflator,
+            BooleanSupplier hasFresherSibling) {
+        this.hasFresherSibling = hasFresherSibling;
         this.loop = loop;
         this.conflator = conflator;
         this.encodings = new EncodingCache(
@@ -130,6 +140,10 @@ public final class WebSocketFeedServer {
         private long deadlineNs;
         private boolean sentSinceCheck;
         private boolean hasSentMove;
+        private boolean hasProbed;
+
+        /** When to tell the client of a fresher relay, or {@code Long.MAX_VALUE} while there is none. */
+        private long moveTimeNs = Long.MAX_VALUE;
 
         Subscriber(Socket socket) {
             connection = new WebSocketConnection(loop, socket, tls, sharedOutput, this);
@@ -153,8 +167,14 @@ public final class WebSocketFeedServer {
             } else if (session != null && type.equals("unsubscribe")) {
                 request.checkFieldNames("symbols");
                 request.getSymbols().forEach(session.getRequests()::unsubscribe);
+            } else if (session != null && type.equals("probe")) {
+                request.checkFieldNames("time_ms");
+                session.onProbe(request.getProbeTimeNs());
+                // The first books then have an age as they arrive.
+                hasProbed = hasProbed || session.trySendConfirmation();
             } else {
-                connection.disconnect("type must be " + (session == null ? "login" : "subscribe or unsubscribe"));
+                connection.disconnect(
+                        "type must be " + (session == null ? "login" : "subscribe, unsubscribe or probe"));
             }
         }
 
@@ -208,6 +228,11 @@ public final class WebSocketFeedServer {
         }
 
         @Override
+        public void sendConfirmation(long timeNs) {
+            connection.sendText(FeedJson.encodeConfirmation(timeNs));
+        }
+
+        @Override
         public void sendPing(long position) {
             lastPingPosition = position;
             connection.sendPing(position);
@@ -248,11 +273,21 @@ public final class WebSocketFeedServer {
         }
 
         private void sendMoveIfNeeded() {
-            boolean shouldMove = session != null && readiness.shouldMove(readiness.getUsedPartitions(session));
+            boolean shouldMove = session != null
+                    && (loop.getNowNs() >= moveTimeNs || readiness.shouldMove(readiness.getUsedPartitions(session)));
             if (shouldMove && !hasSentMove) {
                 connection.sendText(moveMessage);
             }
             hasSentMove = shouldMove;
+        }
+
+        private void updateMoveTime() {
+            if (!hasFresherSibling.getAsBoolean()) {
+                moveTimeNs = Long.MAX_VALUE;
+            } else if (moveTimeNs == Long.MAX_VALUE) {
+                moveTimeNs = loop.getNowNs() + loop.getRandom().nextLong(MoveSchedule.SUBSCRIBER_SPREAD_NS);
+            }
+            sendMoveIfNeeded();
         }
 
         private void repeatPing() {
@@ -272,11 +307,12 @@ public final class WebSocketFeedServer {
         private void checkTimeouts() {
             if (loop.getNowNs() >= deadlineNs) {
                 connection.disconnect("no " + (session == null ? "login" : "pong") + " within the timeout");
-            } else if (session != null && !sentSinceCheck && session.hasCredit()) {
+            } else if (session != null && !sentSinceCheck && session.hasCredit() && !session.trySendConfirmation()) {
                 // Without credit, books may be withheld, and a heartbeat would present the old ones as current.
                 connection.sendText(heartbeatMessage);
             }
             sentSinceCheck = false;
+            updateMoveTime();
         }
     }
 }

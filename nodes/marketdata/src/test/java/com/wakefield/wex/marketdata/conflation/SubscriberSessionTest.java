@@ -268,6 +268,11 @@ class SubscriberSessionTest {
         }
 
         @Override
+        public void sendConfirmation(long timeNs) {
+            throw new AssertionError("a confirmation without a probe");
+        }
+
+        @Override
         public void flush() {}
 
         @Override

@@ -157,6 +157,11 @@ class SubscriptionRequestsTest {
         public void sendPing(long position) {}
 
         @Override
+        public void sendConfirmation(long timeNs) {
+            throw new AssertionError("a confirmation without a probe");
+        }
+
+        @Override
         public void flush() {}
 
         @Override

@@ -1,24 +1,15 @@
 package com.wakefield.wex.checker.digest;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.util.List;
 
 /** What the subscribers of one history saw of one symbol, for comparison with a replay of that symbol. */
 public record FeedDigest(
         long symbol, List<BookGroup> bookGroups, List<CatchUp> catchUps, List<CurrentPeriod> currentPeriods) {
-    /** {@code currentPeriods} is missing from a digest file of the second release. */
-    public FeedDigest {
-        currentPeriods = requireNonNullElse(currentPeriods, List.of());
-    }
-
     /**
      * A subscriber showed one book as current from {@code startNs} until so long after {@code endNs} that any event or
      * outage from before {@code endNs} should have reached it.
-     *
-     * @param includesPause whether that counts a pause of the subscriber's thread, so that a miss is undecided
      */
-    public record CurrentPeriod(int subscriber, long symbolSequence, long startNs, long endNs, boolean includesPause) {}
+    public record CurrentPeriod(int subscriber, long symbolSequence, long startNs, long endNs) {}
 
     /**
      * Distinct books of one depth, with the sum of their digests.
@@ -34,26 +25,18 @@ public record FeedDigest(
      *
      * @param endNs when the subscriber received a newer book or began a temporary pause, or {@link #NONE}
      * @param nextSequence the symbol sequence of that newer book, or {@link #NONE}
-     * @param includesPause whether the limit counts a pause of the subscriber's thread, so that a miss is undecided
      */
     public record CatchUp(
-            int subscriber,
-            long symbolSequence,
-            long startNs,
-            long limitNs,
-            long endNs,
-            long nextSequence,
-            boolean includesPause) {
+            int subscriber, long symbolSequence, long startNs, long limitNs, long endNs, long nextSequence) {
         /** Greater than every time and symbol sequence. */
         public static final long NONE = Long.MAX_VALUE;
 
-        public static CatchUp createUnfinished(
-                int subscriber, long symbolSequence, long startNs, long limitNs, boolean includesPause) {
-            return new CatchUp(subscriber, symbolSequence, startNs, limitNs, NONE, NONE, includesPause);
+        public static CatchUp createUnfinished(int subscriber, long symbolSequence, long startNs, long limitNs) {
+            return new CatchUp(subscriber, symbolSequence, startNs, limitNs, NONE, NONE);
         }
 
         public CatchUp withEnd(long endNs, long nextSequence) {
-            return new CatchUp(subscriber, symbolSequence, startNs, limitNs, endNs, nextSequence, includesPause);
+            return new CatchUp(subscriber, symbolSequence, startNs, limitNs, endNs, nextSequence);
         }
     }
 }

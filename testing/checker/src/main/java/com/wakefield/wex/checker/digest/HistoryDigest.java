@@ -8,7 +8,7 @@ import java.util.List;
  * The result of reading one history: the violations that it shows alone, and what must be compared with other data.
  *
  * @param id distinguishes histories with equal names from different hosts
- * @param pausedNs the total time for which the thread of its subscribers did not run
+ * @param pausedNs the total time for which the thread of its subscribers left sockets unread
  */
 public record HistoryDigest(
         String name,

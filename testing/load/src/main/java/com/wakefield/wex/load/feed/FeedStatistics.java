@@ -17,11 +17,13 @@ final class FeedStatistics {
 
     final List<LateUpdate> lateUpdates = new ArrayList<>();
     final Histogram stalenessUs = new Histogram(SIGNIFICANT_DIGITS);
+    final Histogram ageUs = new Histogram(SIGNIFICANT_DIGITS);
     int subscriberCount;
     long updateCount;
     long staleNoticeCount;
     long connectionErrorCount;
     long maxCatchUpNs;
+    long unreadNs;
 
     /** Records an update after {@code previousSequence} that may have an event from before {@code startNs}. */
     void recordCatchUp(long symbol, long previousSequence, long startNs, long catchUpNs) {
@@ -46,6 +48,8 @@ final class FeedStatistics {
 
     void add(FeedStatistics other) {
         stalenessUs.add(other.stalenessUs);
+        ageUs.add(other.ageUs);
+        unreadNs = Math.max(unreadNs, other.unreadNs);
         subscriberCount += other.subscriberCount;
         updateCount += other.updateCount;
         staleNoticeCount += other.staleNoticeCount;

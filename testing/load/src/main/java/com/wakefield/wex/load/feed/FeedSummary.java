@@ -26,8 +26,19 @@ public record FeedSummary(
         long connectionErrors,
         List<Group> groups) {
 
-    /** The measures of one {@link SubscriberGroup}. */
-    public record Group(String name, int subscribers, Staleness stalenessMs, long maxCatchUpMs) {}
+    /**
+     * The measures of one {@link SubscriberGroup}.
+     *
+     * @param ageMs the client library's age of each book as it was delivered, during the peak
+     * @param unreadMs the longest total time for which one of the group's threads left sockets unread
+     */
+    public record Group(
+            String name,
+            int subscribers,
+            Staleness stalenessMs,
+            @Nullable Staleness ageMs,
+            long unreadMs,
+            long maxCatchUpMs) {}
 
     /** Percentiles in milliseconds, which are null if there are no samples. */
     public record Staleness(
@@ -73,6 +84,8 @@ public record FeedSummary(
                     group.name(),
                     statistics.subscriberCount,
                     Staleness.of(statistics.stalenessUs),
+                    Staleness.of(statistics.ageUs),
+                    NANOSECONDS.toMillis(statistics.unreadNs),
                     NANOSECONDS.toMillis(statistics.maxCatchUpNs)));
         });
         return new FeedSummary(

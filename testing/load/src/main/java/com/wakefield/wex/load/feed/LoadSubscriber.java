@@ -1,6 +1,5 @@
 package com.wakefield.wex.load.feed;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -16,6 +15,8 @@ import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
+import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongHashSet;
@@ -35,6 +36,7 @@ final class LoadSubscriber implements FeedListener {
     private final Long2LongHashMap currentSequences = new Long2LongHashMap(NO_SEQUENCE);
     private final LongHashSet currentSymbols = new LongHashSet();
 
+    private List<Book> finalBooks = List.of();
     private boolean stalled;
 
     /** The wall-clock time at which load last eased or reading last resumed, or 0. */
@@ -82,22 +84,24 @@ final class LoadSubscriber implements FeedListener {
         catchUpStartNs = wallClockNs;
     }
 
+    /** Returns the books as they were at {@link #close}. */
     Stream<Book> getBooks() {
-        return plan.symbols().stream().map(symbol -> requireNonNull(client.findBook(symbol)));
+        return finalBooks.stream();
     }
 
     void close() {
-        thread.recordPause();
-        history.recordReadingStopped(plan.index(), loop.getNowNs());
+        thread.recordUnreadTime();
+        recordReadingStopped();
+        finalBooks = findBooks()
+                .map(book -> new Book(book.getSymbol()).copyFrom(book))
+                .toList();
         client.close();
     }
 
     @Override
     public void onBook(Book book, long changedSinceNs) {
-        thread.recordPause();
-        if (book.isStale() ? currentSymbols.remove(book.getSymbol()) : currentSymbols.add(book.getSymbol())) {
-            history.recordStaleMark(plan.index(), book.getSymbol(), book.isStale(), loop.getNowNs());
-        }
+        thread.recordUnreadTime();
+        boolean stale = recordStaleChange(book);
         history.recordBook(
                 plan.index(),
                 book.getSymbol(),
@@ -105,11 +109,15 @@ final class LoadSubscriber implements FeedListener {
                 plan.depth(),
                 BookDigest.hashBook(book),
                 loop.getNowNs());
-        if (book.isStale()) {
+        if (stale) {
             statistics.staleNoticeCount++;
+        } else {
+            statistics.updateCount++;
+        }
+        // A book that is stale only for its age is measured too, or the slowest would be missing from the percentiles.
+        if (book.isMarkedStale()) {
             return;
         }
-        statistics.updateCount++;
 
         long previousSequence = currentSequences.put(book.getSymbol(), book.getSequence());
         if (previousSequence == NO_SEQUENCE
@@ -117,7 +125,7 @@ final class LoadSubscriber implements FeedListener {
             thread.onSubscriberConnected();
         }
         if (previousSequence < book.getSequence() && changedSinceNs != 0) {
-            measureLag(book.getSymbol(), previousSequence, changedSinceNs);
+            measureLag(book, previousSequence, changedSinceNs);
         }
     }
 
@@ -137,14 +145,38 @@ final class LoadSubscriber implements FeedListener {
         thread.onConnectionError(reason, "relay " + server + ": " + message);
     }
 
-    private void measureLag(long symbol, long previousSequence, long changedSinceNs) {
+    /** Returns whether {@code book} is stale at the loop's time, which is also that of the records. */
+    private boolean recordStaleChange(Book book) {
+        boolean stale = book.isMarkedStale() || loop.getNowNs() > book.getExpiryNs();
+        if (stale && currentSymbols.remove(book.getSymbol())) {
+            // The book has been stale since its age passed the limit, whether or not this thread ran then.
+            history.recordStaleMark(
+                    plan.index(), book.getSymbol(), true, Math.min(loop.getNowNs(), book.getExpiryNs()));
+        } else if (!stale && currentSymbols.add(book.getSymbol())) {
+            history.recordStaleMark(plan.index(), book.getSymbol(), false, loop.getNowNs());
+        }
+        return stale;
+    }
+
+    /** The client may not have reported yet which books have expired. */
+    private void recordReadingStopped() {
+        findBooks().forEach(this::recordStaleChange);
+        history.recordReadingStopped(plan.index(), loop.getNowNs());
+    }
+
+    private Stream<Book> findBooks() {
+        return plan.symbols().stream().map(client::findBook).filter(Objects::nonNull);
+    }
+
+    private void measureLag(Book book, long previousSequence, long changedSinceNs) {
         long wallClockNs = loop.getClock().getWallClockNs();
         if (thread.isInPeak()) {
             statistics.stalenessUs.recordValue(NANOSECONDS.toMicros(Math.max(0, wallClockNs - changedSinceNs)));
+            statistics.ageUs.recordValue(NANOSECONDS.toMicros(book.getAgeNs()));
         }
         if (changedSinceNs < catchUpStartNs) {
             statistics.recordCatchUp(
-                    symbol, previousSequence, catchUpStartNs, wallClockNs - catchUpStartNs - allowanceNs);
+                    book.getSymbol(), previousSequence, catchUpStartNs, wallClockNs - catchUpStartNs - allowanceNs);
         }
     }
 
@@ -152,11 +184,11 @@ final class LoadSubscriber implements FeedListener {
         if (stalled && thread.holdsStalls()) {
             return;
         }
-        thread.recordPause();
+        thread.recordUnreadTime();
         stalled = !stalled;
         client.setReadEnabled(!stalled);
         if (stalled) {
-            history.recordReadingStopped(plan.index(), loop.getNowNs());
+            recordReadingStopped();
         } else {
             history.recordReadingResumed(plan.index(), loop.getNowNs());
             catchUpStartNs = loop.getClock().getWallClockNs();

@@ -32,13 +32,16 @@ final class SubscriberThread {
     private static final long CONNECT_TIMEOUT_SECONDS = 20;
     private static final long MONITOR_INTERVAL_NS = MILLISECONDS.toNanos(10);
 
-    /** A longer time without a callback counts as a pause of this thread. */
-    private static final long MAX_IDLE_NS = 5 * MONITOR_INTERVAL_NS;
+    /** Input may wait this long for the thread. Any longer wait is recorded, since the feed is not to blame for it. */
+    private static final long MAX_READ_DELAY_NS = MILLISECONDS.toNanos(40);
+
+    private static final long MIN_UNREAD_RECORD_NS = MILLISECONDS.toNanos(1);
 
     private final ClusterConfig cluster;
     private final List<Account> accounts;
     private final List<SubscriberPlan> plans;
 
+    private final ThrottledPlatform platform;
     private final EventLoop loop;
     private final HistoryWriter history;
     private final Timer connectTimer;
@@ -47,7 +50,7 @@ final class SubscriberThread {
     private final CompletableFuture<Boolean> connected = new CompletableFuture<>();
     private final CompletableFuture<Void> ended;
     private BooleanSupplier hasInjectedOutage = () -> false;
-    private long lastActiveNs;
+    private long unreadRecordedUntilNs;
     private int connectedCount;
     private String lastError = "the relays have no current books";
     private long peakEndNs;
@@ -63,7 +66,8 @@ final class SubscriberThread {
         }
         String name = "subscribers-" + plans.get(0).index();
         this.plans = plans;
-        this.loop = new ThrottledPlatform(getGroup().readBytesPerSecond()).getLoop();
+        this.platform = new ThrottledPlatform(getGroup().readBytesPerSecond(), this::recordUnreadTime);
+        this.loop = platform.getLoop();
         this.history = HistoryFile.createWriter(outputDirectory, name, loop.getClock()::getMonotonicNs);
         this.connectTimer = loop.createTimer(() -> {
             throw new IllegalStateException(
@@ -102,7 +106,7 @@ final class SubscriberThread {
         long nowNs = loop.getClock().getMonotonicNs();
         loop.execute(() -> {
             inPeak = false;
-            recordPause();
+            recordUnreadTime();
             history.recordLoadEased(nowNs);
             subscribers.forEach(subscriber -> subscriber.onPeakEnd(wallClockNs));
         });
@@ -111,7 +115,7 @@ final class SubscriberThread {
     /** Ends all stalls, and returns the longest catch-up allowance. */
     long markLoadEnd() {
         loop.execute(() -> {
-            recordPause();
+            recordUnreadTime();
             subscribers.forEach(LoadSubscriber::endStalls);
             history.recordLoadEased(loop.getNowNs());
         });
@@ -157,12 +161,16 @@ final class SubscriberThread {
         return inPeak && getGroup().holdsStall(peakEndNs - loop.getNowNs());
     }
 
-    /** Records the pause that this thread has just had, if any, since the feed is not to blame for it. */
-    void recordPause() {
-        long idleNs = loop.getNowNs() - lastActiveNs;
-        lastActiveNs = loop.getNowNs();
-        if (idleNs > MAX_IDLE_NS) {
-            history.recordRecorderPaused(idleNs - MONITOR_INTERVAL_NS, lastActiveNs);
+    /** Records the time so far for which input may have waited too long, whether the thread was paused or busy. */
+    void recordUnreadTime() {
+        // The client library judges a book's age by the clock, so the records must not have an earlier time.
+        loop.refreshTime();
+        long startNs = Math.max(unreadRecordedUntilNs, platform.getCompletePollNs() + MAX_READ_DELAY_NS);
+        long durationNs = loop.getNowNs() - startNs;
+        if (durationNs >= MIN_UNREAD_RECORD_NS) {
+            unreadRecordedUntilNs = loop.getNowNs();
+            history.recordRecorderPaused(durationNs, unreadRecordedUntilNs);
+            statistics.unreadNs += connected.isDone() ? durationNs : 0;
         }
     }
 
@@ -196,7 +204,7 @@ final class SubscriberThread {
     }
 
     private void recordInterruptions() {
-        recordPause();
+        recordUnreadTime();
         if (hasInjectedOutage.getAsBoolean()) {
             history.recordInjectedOutage(loop.getNowNs());
         }
@@ -205,7 +213,6 @@ final class SubscriberThread {
     private void runLoop() {
         try (loop;
                 history) {
-            lastActiveNs = loop.getNowNs();
             loop.createTimer(this::recordInterruptions).scheduleRepeating(MONITOR_INTERVAL_NS);
             loop.execute(this::connectMoreSubscribers);
             loop.runUntil(() -> stopped, 0);

@@ -24,15 +24,23 @@ final class ThrottledPlatform implements Platform, Network {
 
     private final Platform system = new SystemPlatform();
     private final int readBytesPerSecond;
+    private final Runnable beforePoll;
     private final EventLoop loop;
+    private long completePollNs = system.getClock().getMonotonicNs();
 
-    ThrottledPlatform(int readBytesPerSecond) {
+    ThrottledPlatform(int readBytesPerSecond, Runnable beforePoll) {
+        this.beforePoll = beforePoll;
         this.readBytesPerSecond = readBytesPerSecond;
         this.loop = new EventLoop(this);
     }
 
     EventLoop getLoop() {
         return loop;
+    }
+
+    /** Returns the start of the latest finished poll that read every socket with input. */
+    long getCompletePollNs() {
+        return completePollNs;
     }
 
     @Override
@@ -49,7 +57,13 @@ final class ThrottledPlatform implements Platform, Network {
     @Override
     public int poll(long timeoutNs) {
         LockSupport.parkNanos(timeoutNs == 0 ? 0 : POLL_INTERVAL_NS);
-        return system.getNetwork().poll(0);
+        beforePoll.run();
+        long startNs = getClock().getMonotonicNs();
+        int readyCount = system.getNetwork().poll(0);
+        if (readyCount < MAX_READY_COUNT) {
+            completePollNs = startNs;
+        }
+        return readyCount;
     }
 
     @Override
