@@ -194,5 +194,8 @@ test=ReplicationScenarioTest#shouldKeepAllReportsWhenBothBackupsInstallSnapshots
   'state.advanceSavedPosition(journal.getEndPosition());' ''
 
 # Followers
-define_mutation publish-unsaved-entries JournalStream \
-  'cursor.poll(replica.getSavedPosition())' 'cursor.poll(replica.getEndPosition())'
+define_mutation publish-unsaved-entries FollowerServer \
+  'replica::getSavedPosition' 'replica::getEndPosition'
+test=replication.BackupTest#shouldCopyASnapshotAndEveryCommittedEntryDurablyAndStopTheShardsFirst \
+  define_mutation back-up-a-shard-ahead-of-its-partition ClusterBackup \
+  'List.of(fixShards, partitions)' 'List.of(partitions, fixShards)'

@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- Between the replicas of one replica set. Message types 70 to 99. -->
+<!-- Between the replicas of one replica set, and from them to followers. Message types 70 to 99. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
   package="com.wakefield.wex.protocol.codec" id="5" version="4" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
@@ -135,5 +135,24 @@
     <field name="savedPosition" id="4" type="int64"/>
     <field name="lastChecksum" id="5" type="int32" description="Of the last entry; it covers all earlier ones."/>
     <field name="replicaIndex" id="6" type="uint8" description="Of the replica that has stopped."/>
+  </sbe:message>
+
+  <sbe:message name="EnableCompression" id="88" description="From a follower, before it subscribes."/>
+
+  <sbe:message name="CompressedEntries" id="89" description="SavedEntries whose payload is one Zstandard frame.">
+    <field name="savedPosition" id="1" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="JournalQuery" id="90" description="From a follower. A replica that does not serve disconnects it."/>
+
+  <sbe:message name="JournalInfo" id="92" description="The answer to JournalQuery.">
+    <field name="lastEpoch" id="1" type="int64" description="Of the journal's last entry, committed or not."/>
+    <field name="endPosition" id="2" type="int64"/>
+    <field name="snapshotPosition" id="3" type="int64" description="Of the newest snapshot, or 0."/>
+  </sbe:message>
+
+  <sbe:message name="SubscribeOutput" id="93" description="From a follower: send this range of the output log as SavedEntries.">
+    <field name="position" id="1" type="int64"/>
+    <field name="limitPosition" id="2" type="int64"/>
   </sbe:message>
 </sbe:messageSchema>

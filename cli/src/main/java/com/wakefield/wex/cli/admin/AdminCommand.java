@@ -1,5 +1,6 @@
 package com.wakefield.wex.cli.admin;
 
+import com.wakefield.wex.cli.backup.BackupCommand;
 import com.wakefield.wex.cli.maintenance.AddNodeCommand;
 import com.wakefield.wex.cli.maintenance.DrainCommand;
 import com.wakefield.wex.cli.maintenance.HandoverCommand;
@@ -44,6 +45,7 @@ import picocli.CommandLine.Command;
             ReplaceCommand.class,
             InitArchiveCommand.class,
             RecoverPartitionCommand.class,
+            BackupCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class AdminCommand {}

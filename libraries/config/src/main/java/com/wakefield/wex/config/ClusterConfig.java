@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Everything that a node reads from the cluster directory.
@@ -177,6 +179,14 @@ public record ClusterConfig(
     public List<NodeConfig> getFixGateways(int shard) {
         int firstIndex = shard * NodeCounts.REPLICAS_PER_PARTITION;
         return getNodes(NodeKind.FIX_GATEWAY).subList(firstIndex, firstIndex + NodeCounts.REPLICAS_PER_PARTITION);
+    }
+
+    /** Returns the three nodes of each partition, and then of each FIX shard. */
+    public List<List<NodeConfig>> listReplicaSets() {
+        return Stream.concat(
+                        IntStream.range(0, getPartitionCount()).mapToObj(this::getReplicas),
+                        IntStream.range(0, getFixShardCount()).mapToObj(this::getFixGateways))
+                .toList();
     }
 
     public int getFixShard(NodeConfig fixGateway) {

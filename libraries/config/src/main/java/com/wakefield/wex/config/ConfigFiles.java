@@ -57,6 +57,13 @@ public record ConfigFiles(long revision, Map<String, String> textsByName) {
         return new ConfigFiles(revision, texts);
     }
 
+    /** Returns these files without those that hold passwords. */
+    public ConfigFiles withoutSecrets() {
+        Map<String, String> texts = new HashMap<>(textsByName);
+        texts.keySet().removeAll(SECRET_NAMES);
+        return new ConfigFiles(revision, texts);
+    }
+
     /** Returns the names of the files that differ in {@code other}. */
     public List<String> listDifferences(ConfigFiles other) {
         return NAMES.stream()

@@ -3,12 +3,15 @@ package com.wakefield.wex.replication;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.protocol.codec.SnapshotRequestDecoder;
 import com.wakefield.wex.replication.follower.FollowerServer;
+import com.wakefield.wex.replication.log.CachedLog;
 import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.replication.log.LogCursor;
 import com.wakefield.wex.replication.log.OutputLog;
 import com.wakefield.wex.transport.Agent;
 import com.wakefield.wex.transport.BackgroundFailures;
+import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
@@ -147,6 +150,24 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
 
     public FollowerServer getFollowerServer() {
         return followerServer;
+    }
+
+    /** Returns the journal for reading. Only the entries up to {@link #getSavedPosition} are final. */
+    public CachedLog getJournalLog() {
+        return storage.getJournal();
+    }
+
+    public JournalEnd getJournalEnd() {
+        return storage.getJournalEnd();
+    }
+
+    /** Returns the journal position of the newest snapshot, or 0. */
+    public long getSnapshotPosition() {
+        return storage.getSnapshotPosition();
+    }
+
+    public void sendSnapshotChunk(Connection connection, SnapshotRequestDecoder request) {
+        protocol.sendSnapshotChunk(connection, request);
     }
 
     public OutputLog getOutputLog() {

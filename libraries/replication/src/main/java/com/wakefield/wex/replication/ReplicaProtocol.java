@@ -100,6 +100,10 @@ final class ReplicaProtocol implements PeerSet.Handler {
         return rollbackDetector;
     }
 
+    void sendSnapshotChunk(Connection connection, SnapshotRequestDecoder request) {
+        snapshotTransfer.onRequest(connection, request);
+    }
+
     long getSavedPosition() {
         return Math.max(state.getSavedPosition(), storage.getApplier().getPosition());
     }

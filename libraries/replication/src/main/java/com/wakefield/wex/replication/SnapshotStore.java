@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * the journal index, the output position, the state machine's bytes, and a CRC-32C of all that. Every method blocks on
  * the disk.
  */
-final class SnapshotStore<S extends StateMachine> {
+public final class SnapshotStore<S extends StateMachine> {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotStore.class);
     private static final int FORMAT_VERSION = 2;
     private static final int VERSION_WITHOUT_IDENTITY = 1;
@@ -41,7 +41,7 @@ final class SnapshotStore<S extends StateMachine> {
     private final Supplier<S> stateMachineFactory;
 
     /** What precedes the state machine's bytes. */
-    record Header(Optional<DataIdentity> identity, JournalIndex journalIndex, long outputPosition) {}
+    public record Header(Optional<DataIdentity> identity, JournalIndex journalIndex, long outputPosition) {}
 
     /** Without {@code identity}, the store loads any snapshot and saves none. */
     SnapshotStore(Disk disk, @Nullable DataIdentity identity, Supplier<S> stateMachineFactory) {
@@ -50,7 +50,7 @@ final class SnapshotStore<S extends StateMachine> {
         this.stateMachineFactory = stateMachineFactory;
     }
 
-    static String getFileName(long position) {
+    public static String getFileName(long position) {
         return FILE_PREFIX + HexFormat.of().toHexDigits(position) + ".bin";
     }
 
@@ -123,7 +123,7 @@ final class SnapshotStore<S extends StateMachine> {
     }
 
     /** Returns the header of the file {@code name}, unless any part of the file is damaged. */
-    static Optional<Header> readHeader(Disk disk, String name) {
+    public static Optional<Header> readHeader(Disk disk, String name) {
         return ChecksummedFiles.read(disk, name, input -> readHeader(name, input));
     }
 

@@ -3,6 +3,7 @@ package com.wakefield.wex.replication;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.replication.follower.FollowerServer;
 import com.wakefield.wex.replication.log.RecordBuffer;
 import com.wakefield.wex.replication.log.SegmentFiles;
 import com.wakefield.wex.replication.log.ValueFile;
@@ -102,6 +103,8 @@ final class TestReplica implements ReplicaListener {
                     TestStateMachine::new,
                     this);
             process.getLoop().addAgent(replica);
+            FollowerServer followerServer = replica.getFollowerServer();
+            process.getLoop().addAgent(nowNs -> followerServer.doWork());
             process.addExitHook(replica::close);
         });
     }

@@ -3,15 +3,22 @@ package com.wakefield.wex.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.ClusterDay;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.Service;
 import com.wakefield.wex.protocol.codec.LogKind;
+import com.wakefield.wex.replication.follower.FollowerOptions;
+import com.wakefield.wex.replication.follower.FollowerServer;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.Simulation;
+import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -65,6 +72,21 @@ final class TestReplicaSet implements AutoCloseable {
 
     List<TestReplica> getReplicas() {
         return replicas;
+    }
+
+    /** Returns the options of a backup or standby of this set. */
+    FollowerOptions createFollowerOptions() {
+        List<NodeConfig> nodes = Stream.of("a", "b", "c")
+                .map(host -> new NodeConfig(host, NodeKind.REPLICA, host, Map.of(Service.REPLICATION, 9000), 0, 0, 1))
+                .toList();
+        return new FollowerOptions(
+                "follower",
+                day.tradingDay(),
+                nodes,
+                Service.REPLICATION,
+                new Credentials(FollowerServer.USERNAME, "secret"),
+                0,
+                true);
     }
 
     TestReplica waitForPrimary() {

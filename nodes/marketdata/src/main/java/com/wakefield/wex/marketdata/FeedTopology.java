@@ -35,7 +35,8 @@ public final class FeedTopology {
                 cluster.getReplicas(publisher.partition()),
                 Service.LINK,
                 cluster.getNodeCredentials(publisher),
-                getPublishers(publisher.partition()).indexOf(publisher));
+                getPublishers(publisher.partition()).indexOf(publisher),
+                false);
     }
 
     /**

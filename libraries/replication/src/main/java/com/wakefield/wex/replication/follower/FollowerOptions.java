@@ -1,5 +1,6 @@
 package com.wakefield.wex.replication.follower;
 
+import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.transport.Credentials;
@@ -11,6 +12,7 @@ import java.util.List;
  * @param name of the follower, for its log
  * @param service the port of the {@code replicas} to connect to
  * @param choiceIndex selects among equally good replicas, so that several followers spread over them
+ * @param compressed whether the replicas compress the entries
  */
 public record FollowerOptions(
         String name,
@@ -18,4 +20,13 @@ public record FollowerOptions(
         List<NodeConfig> replicas,
         Service service,
         Credentials credentials,
-        int choiceIndex) {}
+        int choiceIndex,
+        boolean compressed) {
+    /** Returns the options of a backup or standby of {@code replicas}, which are a partition or a FIX shard. */
+    public static FollowerOptions forRemoteCopy(
+            String name, ClusterConfig config, List<NodeConfig> replicas, int choiceIndex) {
+        Credentials credentials = new Credentials(FollowerServer.USERNAME, config.clusterSecret());
+        return new FollowerOptions(
+                name, config.tradingDay(), replicas, Service.REPLICATION, credentials, choiceIndex, true);
+    }
+}

@@ -3,22 +3,32 @@ package com.wakefield.wex.replication.follower;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.EnableCompressionDecoder;
+import com.wakefield.wex.protocol.codec.JournalInfoEncoder;
+import com.wakefield.wex.protocol.codec.JournalQueryDecoder;
 import com.wakefield.wex.protocol.codec.LinkProbeDecoder;
 import com.wakefield.wex.protocol.codec.LinkProbeReplyEncoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.ReplicaStatusEncoder;
 import com.wakefield.wex.protocol.codec.SavedEntriesEncoder;
+import com.wakefield.wex.protocol.codec.SnapshotRequestDecoder;
 import com.wakefield.wex.protocol.codec.SubscribeJournalDecoder;
+import com.wakefield.wex.protocol.codec.SubscribeOutputDecoder;
 import com.wakefield.wex.protocol.codec.WatchSavedPositionDecoder;
 import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.replication.log.CachedLog;
 import com.wakefield.wex.replication.log.JournalEnd;
+import com.wakefield.wex.replication.log.OutputLog;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.LinkProber;
+import com.wakefield.wex.transport.Worker;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +51,8 @@ public final class FollowerServer {
     private final List<FollowerLink> links = new ArrayList<>();
     private final SavedEntriesEncoder positionEncoder = new SavedEntriesEncoder();
     private final LinkProbeReplyEncoder probeReplyEncoder = new LinkProbeReplyEncoder();
+
+    private @Nullable Worker compressionWorker;
 
     /** The end of the primary's journal at the last broadcast. Another replica may know that all of it is saved. */
     private long requiredSavedPosition;
@@ -76,7 +88,7 @@ public final class FollowerServer {
         }
         int workCount = 0;
         for (int index = 0; index < links.size(); index++) {
-            JournalStream stream = links.get(index).journalStream;
+            LogStream stream = links.get(index).stream;
             workCount += stream == null ? 0 : stream.doWork();
         }
         return workCount;
@@ -121,7 +133,8 @@ public final class FollowerServer {
 
     private final class FollowerLink implements ConnectionHandler {
         private final Connection connection;
-        private @Nullable JournalStream journalStream;
+        private @Nullable LogStream stream;
+        private boolean compressed;
         private boolean watchesPosition;
 
         FollowerLink(Connection connection) {
@@ -130,25 +143,74 @@ public final class FollowerServer {
 
         @Override
         public void onFrame(Connection source, Frame frame) {
-            if (journalStream == null && frame.getType() == SubscribeJournalDecoder.TEMPLATE_ID) {
-                journalStream =
-                        new JournalStream(loop, replica, connection, frame.decode(new SubscribeJournalDecoder()));
-            } else if (frame.getType() == WatchSavedPositionDecoder.TEMPLATE_ID) {
-                WatchSavedPositionDecoder watch = frame.decode(new WatchSavedPositionDecoder());
-                replica.verifySeenEntry(
-                        new JournalEnd(watch.seenEpoch(), watch.seenPosition()), watch.seenEpochChecksum());
-                watchesPosition = true;
-                sendSavedPosition(connection);
-            } else if (frame.getType() == LinkProbeDecoder.TEMPLATE_ID && watchesPosition) {
-                LinkProber.answerProbe(loop, connection, probeReplyEncoder);
-            } else {
-                throw frame.createUnexpectedTypeException();
+            switch (frame.getType()) {
+                case SubscribeJournalDecoder.TEMPLATE_ID ->
+                    subscribeJournal(frame.decode(new SubscribeJournalDecoder()));
+                case SubscribeOutputDecoder.TEMPLATE_ID -> subscribeOutput(frame.decode(new SubscribeOutputDecoder()));
+                case WatchSavedPositionDecoder.TEMPLATE_ID ->
+                    watchPosition(frame.decode(new WatchSavedPositionDecoder()));
+                case LinkProbeDecoder.TEMPLATE_ID -> LinkProber.answerProbe(loop, connection, probeReplyEncoder);
+                case EnableCompressionDecoder.TEMPLATE_ID -> compressed = true;
+                case JournalQueryDecoder.TEMPLATE_ID -> sendJournalInfo();
+                case SnapshotRequestDecoder.TEMPLATE_ID ->
+                    replica.sendSnapshotChunk(connection, frame.decode(new SnapshotRequestDecoder()));
+                default -> throw frame.createUnexpectedTypeException();
             }
         }
 
         @Override
         public void onClose(Connection source, DisconnectReason reason, String message) {
             links.remove(this);
+        }
+
+        private void subscribeJournal(SubscribeJournalDecoder subscription) {
+            LogStream started =
+                    startStream(replica.getJournalLog(), subscription.position(), replica::getSavedPosition);
+            if (subscription.seenEpoch() == 0) {
+                started.markPositionUnverified();
+            } else {
+                replica.verifySeenEntry(
+                        new JournalEnd(subscription.seenEpoch(), subscription.position()),
+                        subscription.seenEpochChecksum());
+            }
+        }
+
+        private void subscribeOutput(SubscribeOutputDecoder subscription) {
+            OutputLog log = replica.getOutputLog();
+            long limitPosition = subscription.limitPosition();
+            startStream(log, subscription.position(), () -> Math.min(limitPosition, log.getEndPosition()))
+                    .markPositionUnverified();
+        }
+
+        private LogStream startStream(CachedLog log, long position, LongSupplier limitPosition) {
+            if (stream != null) {
+                throw new ProtocolException("this connection already has a subscription");
+            }
+            if (compressed && compressionWorker == null) {
+                compressionWorker = loop.createWorker("follower-compressor");
+            }
+            stream = new LogStream(
+                    loop, connection, log, position, limitPosition, compressed ? compressionWorker : null);
+            return stream;
+        }
+
+        private void watchPosition(WatchSavedPositionDecoder watch) {
+            replica.verifySeenEntry(new JournalEnd(watch.seenEpoch(), watch.seenPosition()), watch.seenEpochChecksum());
+            watchesPosition = true;
+            sendSavedPosition(connection);
+        }
+
+        private void sendJournalInfo() {
+            if (replica.getServingRole() == ReplicaRole.RECOVERING) {
+                connection.disconnect(DisconnectReason.CLOSED, "this replica is recovering or draining");
+                return;
+            }
+            JournalEnd end = replica.getJournalEnd();
+            connection
+                    .append(new JournalInfoEncoder())
+                    .lastEpoch(end.lastEpoch())
+                    .endPosition(end.position())
+                    .snapshotPosition(replica.getSnapshotPosition());
         }
     }
 }

@@ -7,7 +7,9 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Recoveries;
+import com.wakefield.wex.protocol.codec.CompressedEntriesDecoder;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.EnableCompressionEncoder;
 import com.wakefield.wex.protocol.codec.LinkProbeEncoder;
 import com.wakefield.wex.protocol.codec.LinkProbeReplyDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
@@ -87,6 +89,7 @@ public final class JournalFollower {
     private final SavedEntriesDecoder entriesDecoder = new SavedEntriesDecoder();
     private final LinkProbeEncoder probeEncoder = new LinkProbeEncoder();
     private final SavedPositionHistory history = new SavedPositionHistory(CHECK_INTERVAL_NS, MAX_CURRENT_LAG_NS);
+    private final @Nullable BatchCompressor compressor;
     private final LogRecord entry = new LogRecord();
     private @Nullable ReplicaLink source;
 
@@ -111,6 +114,7 @@ public final class JournalFollower {
         this.loop = loop;
         this.name = options.name();
         this.tradingDay = options.tradingDay();
+        this.compressor = options.compressed() ? new BatchCompressor() : null;
         this.listener = listener;
         this.start = start;
         this.earlierSeenEntry = earlierSeenEntry;
@@ -333,6 +337,9 @@ public final class JournalFollower {
         public void onOpen(Connection connection) {
             awaitsProbeReply = false;
             answeredProbeNs = loop.getNowNs();
+            if (compressor != null) {
+                connection.append(new EnableCompressionEncoder());
+            }
             connection
                     .append(new WatchSavedPositionEncoder())
                     .seenEpoch(earlierSeenEntry.end().lastEpoch())
@@ -344,6 +351,8 @@ public final class JournalFollower {
         public void onFrame(Connection connection, Frame frame) {
             if (frame.getType() == SavedEntriesDecoder.TEMPLATE_ID) {
                 onEntries(this, frame);
+            } else if (frame.getType() == CompressedEntriesDecoder.TEMPLATE_ID && compressor != null) {
+                onEntries(this, compressor.decompressFrame(frame));
             } else if (frame.getType() == ReplicaStatusDecoder.TEMPLATE_ID) {
                 onStatus(frame.decode(new ReplicaStatusDecoder()));
             } else if (frame.getType() == LinkProbeReplyDecoder.TEMPLATE_ID) {

@@ -1,0 +1,48 @@
+package com.wakefield.wex.cli.backup;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.wakefield.wex.cli.output.TextTable;
+import com.wakefield.wex.cli.output.Timestamps;
+import com.wakefield.wex.config.ClusterDay;
+import com.wakefield.wex.config.InputException;
+import com.wakefield.wex.config.TextFiles;
+import com.wakefield.wex.replication.backup.JournalCut;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.List;
+
+/** backup.json: the day of a backup, and where each of its journals ends. */
+record BackupInfo(int version, String clusterId, int dayCounter, int tradingDay, List<JournalCut> journals) {
+    static final String NAME = "backup.json";
+    private static final int VERSION = 1;
+
+    private static final ObjectMapper MAPPER =
+            new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+
+    BackupInfo(ClusterDay day, List<JournalCut> journals) {
+        this(VERSION, day.formatClusterId(), day.dayCounter(), day.tradingDay(), journals);
+    }
+
+    /** Reads a file whose checksum has been verified. */
+    static BackupInfo read(Path file) throws IOException {
+        String text = TextFiles.read(file);
+        int version = MAPPER.readTree(text).path("version").asInt();
+        if (version != VERSION) {
+            throw new InputException(file, "version " + version + " is not supported; expected " + VERSION);
+        }
+        return MAPPER.readValue(text, BackupInfo.class);
+    }
+
+    void write(Path file) throws IOException {
+        TextFiles.write(file, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
+    }
+
+    void printJournals(PrintWriter output) {
+        TextTable table = new TextTable("JOURNAL", "END_POSITION", "LAST_ENTRY_TIME");
+        journals.forEach(
+                cut -> table.addRow(cut.replicaSet(), cut.endPosition(), Timestamps.format(cut.lastEntryNs())));
+        table.print(output);
+    }
+}

@@ -1,0 +1,8 @@
+package com.wakefield.wex.replication.backup;
+
+/**
+ * Where a follower's copy of a replica set's journal ends.
+ *
+ * @param firstEntryNs the timestamp of the day's first entry, which all copies share
+ */
+public record JournalCut(String replicaSet, long lastEpoch, long endPosition, long firstEntryNs, long lastEntryNs) {}
