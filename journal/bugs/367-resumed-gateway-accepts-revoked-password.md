@@ -1,19 +1,25 @@
-# Bug 367: a resumed gateway lets a revoked password trade
+# Bug 367: A node that has missed `rotate-credential` accepts the revoked password
 
 Status: fixed.
 
 **Found by.** An independent tester saw the login. A script on real processes then showed the orders.
 
 **Symptom.** `rotate-credential` succeeded with a warning while a gateway was paused. For about 60 ms after it resumed, the old password logged in, and in three of four
-attempts it had orders accepted.
+attempts it had orders accepted. A node that could not poll the replicas accepted it indefinitely.
 
-**Cause.** The event loop served its sockets while the admin thread was still polling the configuration.
+**Cause.** A node trusted its passwords however long ago the replicas had confirmed them.
 
-**Fix.** After a pause of at least 1 s, the shortest timeout of a command, a gateway's loop waits for that poll and applies its result before the next iteration. A login takes several iterations.
+**Fix.** A poll grants a lease of 15 s from its start, and a command that revokes a password and misses a node waits that long. All five ports check the lease.
+A replica passes on the rest of its own lease, so a gateway that reaches only one replica still serves. After a pause of at least 1 s, a node also waits up to 0.5 s for a poll,
+which ends the connections that the password already has.
 
-The documented limit for a node that cannot poll stays: after 0.5 s the gateway logs a warning and serves on its old files. So does one that was cut off instead of paused, until its next poll.
-Publishers and relays wait too, since [bug 375](375-resumed-feed-node-has-old-passwords.md).
+| Rejected | Why |
+|---|---|
+| Only that wait, the first fix | It gave up after 0.5 s, and did not cover a cut |
+| Failing the command until the node answers | The password stays usable, and a lost host blocks every revocation |
+| Renewing the lease while the replicas refuse connections | A firewall that rejects looks the same |
+| Closing all connections when the lease ends | An outage of the replicas would start every member's cancel on disconnect |
 
-**Test.** `PausedGatewayIT`.
+**Test.** `PausedGatewayIT`, the lease cases of `ConfigPollerTest`, and one for each of the FIX, ITCH and WebSocket ports.
 
-**Cost.** Such a pause lasts one poll longer, and 0.5 s longer if the polled replicas do not answer.
+**Cost.** Once no partition has had two running replicas for 15 s, nobody can log in; connected clients stay. Such a revocation takes 15 s longer while a node is down.

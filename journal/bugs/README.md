@@ -295,7 +295,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [364](364-notices-omit-lost-reports.md) | open | A notice cannot name lost reports whose numbers a kept report has |
 | [365](365-repeat-removes-partition-without-publishers.md) | fixed | A repeated `next-day` removes a partition without ending its ITCH session |
 | [366](366-commands-retry-after-the-end.md) | fixed | Commands after the end of the day wait for their whole timeout |
-| [367](367-resumed-gateway-accepts-revoked-password.md) | fixed | A resumed gateway lets a revoked password trade |
+| [367](367-resumed-gateway-accepts-revoked-password.md) | fixed | A node that has missed `rotate-credential` accepts the revoked password |
 | [368](368-drop-copy-order-after-source-stops-serving.md) | fixed | A live drop copy gets a symbol's events out of order after its source has stopped serving |
 | [370](370-burst-tail-accepted-late.md) | fixed | The tail of a large burst is accepted late with a small `queuedUs` |
 | [371](371-host-without-halt-marker.md) | fixed | A host that has missed a halt proposes a position past the loss |

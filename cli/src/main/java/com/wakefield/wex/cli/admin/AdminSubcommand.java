@@ -1,21 +1,30 @@
 package com.wakefield.wex.cli.admin;
 
 import com.wakefield.wex.admin.OperationException;
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.MarketCommand;
+import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.PastDays;
 import com.wakefield.wex.launcher.DirectoryOption;
 import com.wakefield.wex.partition.MarketOperations;
+import com.wakefield.wex.transport.Credentials;
+import com.wakefield.wex.transport.auth.CredentialLease;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -135,12 +144,17 @@ public abstract class AdminSubcommand implements Callable<Integer> {
     /** Like {@link #changeConfig}, but also after the end of the day, when a secret must still be revocable. */
     protected final void changeConfigUnconditionally(
             AdminClient client, Consumer<ClusterDirectory> editor, MarketCommand... commands) {
-        finishChange(client, client.publishConfig(editor), List.of(commands));
+        finishChange(client, client.getConfig(), client.publishConfig(editor), List.of(commands));
     }
 
-    final void finishChange(AdminClient client, Publication publication, List<MarketCommand> commands) {
+    final void finishChange(
+            AdminClient client, ClusterConfig oldConfig, Publication publication, List<MarketCommand> commands) {
         warnOfMissedNodes(publication);
         new Primaries(client).journalChange(formatCommandLine(), publication, commands);
+        if (publication.nodes().failures().keySet().stream().anyMatch(node -> node.kind() != NodeKind.REPLICA)
+                && !listCredentials(client.getConfig()).containsAll(listCredentials(oldConfig))) {
+            waitForCredentialLeases();
+        }
         if (!client.getStore().tryUpdateEditableFiles(client.getTimeout())) {
             throw new IllegalStateException(
                     "the change is in force, but the editable files of " + directoryOption.getPath()
@@ -154,6 +168,18 @@ public abstract class AdminSubcommand implements Callable<Integer> {
             printProgress("warning: these nodes get the change only once they can read it from the replicas: "
                     + publication.nodes().describeFailures());
         }
+    }
+
+    private static Set<Credentials> listCredentials(ClusterConfig config) {
+        return config.accounts().stream().map(Account::credentials).collect(Collectors.toSet());
+    }
+
+    private void waitForCredentialLeases() {
+        long seconds = CredentialLease.DURATION.toSeconds();
+        printProgress("waiting " + seconds + " s, after which those nodes accept no revoked password either");
+        new CompletableFuture<Boolean>()
+                .completeOnTimeout(true, seconds, TimeUnit.SECONDS)
+                .join();
     }
 
     private void recordFailure(AdminClient client) {

@@ -27,7 +27,7 @@ final class PublishConfigCommand extends AdminSubcommand {
                 || !config.accounts().stream().map(Account::session).allMatch(editedSessions::contains);
         MatcherStatuses matchers =
                 needsAllPartitions ? MatcherStatuses.readAll(client) : MatcherStatuses.readAvailable(client);
-        finishChange(client, client.publishLocalFiles(edited, matchers), List.of());
+        finishChange(client, config, client.publishLocalFiles(edited, matchers), List.of());
         String heading =
                 matchers.hasDayEnded() ? "these differences end with the next day:" : "these differences have ended:";
         matchers.describeDifferences(client.getConfig()).ifPresent(differences -> printProgress(heading + differences));

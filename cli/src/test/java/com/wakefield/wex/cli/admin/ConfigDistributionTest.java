@@ -452,7 +452,8 @@ class ConfigDistributionTest {
                     store,
                     store.loadPublishedVersion(),
                     node,
-                    version -> CompletableFuture.completedFuture(versions.add(version)));
+                    version -> CompletableFuture.completedFuture(versions.add(version)),
+                    endNs -> {});
             run = CompletableFuture.runAsync(() -> loop.runUntil(() -> stopped, 0), task -> new Thread(task).start());
         }
 

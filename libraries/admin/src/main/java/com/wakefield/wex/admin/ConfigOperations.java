@@ -18,6 +18,10 @@ public final class ConfigOperations {
     public static final Operation<ConfigOrdinal, ConfigFiles> READ =
             new Operation<>("read-config", ConfigOrdinal.class, ConfigFiles.class);
 
+    /** Like {@link #READ}. The reply passes the replica's credential lease on, to a node that reaches no quorum. */
+    public static final Operation<ConfigOrdinal, LeasedFiles> POLL =
+            new Operation<>("poll-config", ConfigOrdinal.class, LeasedFiles.class);
+
     /** Reserves a revision if it is the highest so far. That makes concurrent changes with lower ones fail. */
     public static final Operation<Revision, Vote> RESERVE =
             new Operation<>("reserve-config", Revision.class, Vote.class);
@@ -37,6 +41,9 @@ public final class ConfigOperations {
     /** Returns which of an outdated directory's files were never in force, and so are edits. */
     public static final Operation<ConfigFiles, FileNames> FIND_EDITS =
             new Operation<>("find-edits", ConfigFiles.class, FileNames.class);
+
+    /** The reply to {@link #POLL}. {@code remainingLeaseNs} is 0 after the replica's lease has expired. */
+    public record LeasedFiles(ConfigFiles files, long remainingLeaseNs) {}
 
     /** The reply to {@link #FIND_EDITS}. */
     public record FileNames(List<String> names) {}

@@ -3,6 +3,7 @@ package com.wakefield.wex.admin;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.wakefield.wex.admin.ConfigOperations.LeasedFiles;
 import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.NodeConfig;
@@ -11,6 +12,7 @@ import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
+import com.wakefield.wex.transport.auth.CredentialLease;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -33,6 +35,11 @@ final class ConfigPoller {
         ConfigVersion getVersion();
 
         void onNewerFiles(ConfigFiles files);
+
+        /**
+         * {@link #getVersion} has every change that was complete {@link CredentialLease#DURATION} before {@code endNs}.
+         */
+        void onLease(long endNs);
 
         /** Every change that was complete when the poll began has been delivered. */
         void onQuorum();
@@ -74,20 +81,28 @@ final class ConfigPoller {
 
     private final class Poll {
         private final int callbackCount = callbacks.size();
+        private final long startNs = loop.getClock().getMonotonicNs();
         private int replyCount;
         private int failureCount;
 
+        /** Whether the listener has failed to store the files of a reply. */
+        private boolean lacksFiles;
+
         void sendRequests() {
+            if (!isIdle) {
+                // The previous poll has failed. Its third reply could still have brought a lease until now.
+                connections.values().forEach(AdminConnection::close);
+            }
             isIdle = false;
             ConfigVersion version = listener.getVersion();
             partition %= version.config().getPartitionCount();
             connections.values().removeIf(AdminConnection::isClosed);
             for (NodeConfig replica : version.config().getReplicas(partition)) {
-                CompletableFuture<ConfigFiles> reply = connections
+                CompletableFuture<LeasedFiles> reply = connections
                         .computeIfAbsent(
                                 replica.getEndpoint(Service.ADMIN),
                                 endpoint -> new AdminConnection(loop, endpoint, credentials))
-                        .sendRequest(ConfigOperations.READ, version.files().toOrdinal());
+                        .sendRequest(ConfigOperations.POLL, version.files().toOrdinal());
                 Replies.runWhenDone(reply, loop::execute, () -> {
                     if (reply.isCompletedExceptionally()) {
                         onFailure(replica.name() + ": " + Replies.describeFailure(reply));
@@ -98,11 +113,16 @@ final class ConfigPoller {
             }
         }
 
-        private void onReply(ConfigFiles files) {
-            if (files.toOrdinal().follows(listener.getVersion().files().toOrdinal())) {
-                listener.onNewerFiles(files);
+        private void onReply(LeasedFiles reply) {
+            if (isNewer(reply.files())) {
+                listener.onNewerFiles(reply.files());
             }
-            if (++replyCount == ConfigOperations.QUORUM) {
+            lacksFiles |= isNewer(reply.files());
+            boolean isQuorum = ++replyCount == ConfigOperations.QUORUM;
+            if (!lacksFiles) {
+                listener.onLease(startNs + (isQuorum ? CredentialLease.DURATION.toNanos() : reply.remainingLeaseNs()));
+            }
+            if (isQuorum) {
                 lastQuorumNs = loop.getNowNs();
                 hasWarned = false;
                 totalRetryDelayNs = 0;
@@ -115,6 +135,10 @@ final class ConfigPoller {
             }
         }
 
+        private boolean isNewer(ConfigFiles files) {
+            return files.toOrdinal().follows(listener.getVersion().files().toOrdinal());
+        }
+
         private void onFailure(String cause) {
             if (++failureCount != ConfigOperations.QUORUM) {
                 return;
@@ -124,7 +148,6 @@ final class ConfigPoller {
                 hasWarned = true;
                 LOG.warn("cannot read the configuration from two replicas of any partition; {}", cause);
             }
-            connections.values().forEach(AdminConnection::close);
             partition++;
             long retryDelayNs = Math.min(POLL_INTERVAL_NS, MIN_RETRY_DELAY_NS + totalRetryDelayNs / 20);
             totalRetryDelayNs += retryDelayNs;

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,9 +38,11 @@ public final class ConfigService {
     private final ConfigStore store;
     private final Credentials nodeCredentials;
     private final Function<ConfigVersion, CompletableFuture<?>> applier;
+    private final LongConsumer leaseListener;
     private final ConfigAcceptor acceptor;
     private final ConfigPoller poller;
     private ConfigVersion version;
+    private long leaseEndNs;
     private boolean areEditableFilesCurrent;
     private volatile NodeConfig runningNode;
 
@@ -48,7 +51,8 @@ public final class ConfigService {
 
     /**
      * {@code applier} gets the first version that a quorum has confirmed as current, and then each newer one. Its
-     * future completes once the version is in effect.
+     * future completes once the version is in effect. {@code leaseListener} gets each new end of the credential lease,
+     * after the version that it confirms.
      */
     public ConfigService(
             EventLoop loop,
@@ -56,17 +60,25 @@ public final class ConfigService {
             ConfigStore store,
             ConfigVersion storedVersion,
             NodeConfig node,
-            Function<ConfigVersion, CompletableFuture<?>> applier) {
+            Function<ConfigVersion, CompletableFuture<?>> applier,
+            LongConsumer leaseListener) {
         this.server = server;
         this.registry = server.createRegistry(Runnable::run);
         this.store = store;
         this.applier = applier;
+        this.leaseListener = leaseListener;
+        this.leaseEndNs = loop.getClock().getMonotonicNs();
         this.version = storedVersion;
         this.runningNode = node;
         this.acceptor = new ConfigAcceptor(storedVersion, node);
         this.nodeCredentials = createNodeCredentials(version.directory());
         updateLogins();
         registry.register(ConfigOperations.READ, this::readFiles);
+        registry.register(
+                ConfigOperations.POLL,
+                (username, known) -> new ConfigOperations.LeasedFiles(
+                        readFiles(username, known),
+                        Math.max(0, leaseEndNs - loop.getClock().getMonotonicNs())));
         registry.register(NodeCheck.QUERY, (username, files) -> {
             requireCurrentLogins(username);
             return NodeCheck.checkFiles(files, version.directory(), runningNode);
@@ -191,6 +203,14 @@ public final class ConfigService {
                     throw e;
                 }
                 LOG.error("{}", e.getMessage());
+            }
+        }
+
+        @Override
+        public void onLease(long endNs) {
+            if (endNs > leaseEndNs) {
+                leaseEndNs = endNs;
+                leaseListener.accept(endNs);
             }
         }
 

@@ -17,6 +17,7 @@ import com.wakefield.wex.testsupport.SimulatedLink;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.Credentials;
+import com.wakefield.wex.transport.auth.CredentialLease;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,8 +30,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ConfigPollerTest {
     private static final Credentials CREDENTIALS = new Credentials("node", "the-secret-of-the-cluster");
+    private static final long REPLICA_LEASE_NS = Duration.ofSeconds(7).toNanos();
 
     private final Simulation simulation = new Simulation(1);
+    private final List<SimulatedProcess> replicas = new ArrayList<>();
+    private long leaseEndNs;
     private ConfigVersion version;
     private long publishedRevision;
     private long receivedRevision;
@@ -42,14 +46,17 @@ class ConfigPollerTest {
         ClusterDirectory.create(directory, file, Listings.generate(2), 1, 1);
         version = new ConfigStore(directory).loadVersion();
         for (NodeConfig replica : version.config().getReplicas(0)) {
-            AdminServer server =
-                    new AdminServer(simulation.startProcess("host").getLoop(), replica.getEndpoint(Service.ADMIN));
+            SimulatedProcess process = simulation.startProcess("host");
+            replicas.add(process);
+            AdminServer server = new AdminServer(process.getLoop(), replica.getEndpoint(Service.ADMIN));
             server.setLogins(List.of(CREDENTIALS));
             server.createRegistry(Runnable::run)
                     .register(
-                            ConfigOperations.READ,
-                            (username, known) -> new ConfigFiles(
-                                    publishedRevision, version.files().textsByName()));
+                            ConfigOperations.POLL,
+                            (username, known) -> new ConfigOperations.LeasedFiles(
+                                    new ConfigFiles(
+                                            publishedRevision, version.files().textsByName()),
+                                    REPLICA_LEASE_NS));
         }
     }
 
@@ -108,6 +115,47 @@ class ConfigPollerTest {
         assertThat(confirmedRevisions).containsExactly(7L);
     }
 
+    @Test
+    void shouldLetTheLeaseEndItsDurationAfterTheStartOfTheLastAnsweredPoll() {
+        SimulatedProcess process = simulation.startProcess("gateway");
+        simulation
+                .getNetwork()
+                .getLink("host", "gateway")
+                .setLatencyNs(Duration.ofMillis(50).toNanos());
+        long startNs = process.getLoop().getClock().getMonotonicNs();
+        new ConfigPoller(process.getLoop(), CREDENTIALS, 0, new RevisionRecorder());
+        simulation.runFor(Duration.ofSeconds(1));
+
+        simulation.getNetwork().getLink("host", "gateway").setBlocked(true);
+        simulation.runFor(Duration.ofMinutes(1));
+
+        assertThat(Duration.ofNanos(leaseEndNs - startNs))
+                .isBetween(CredentialLease.DURATION, CredentialLease.DURATION.plusMillis(1));
+    }
+
+    @Test
+    void shouldTakeTheLeaseOfTheOnlyReplicaThatAnswers() {
+        SimulatedProcess process = simulation.startProcess("gateway");
+        replicas.subList(0, 2).forEach(SimulatedProcess::crash);
+
+        new ConfigPoller(process.getLoop(), CREDENTIALS, 0, new RevisionRecorder());
+        simulation.runFor(Duration.ofMinutes(1));
+
+        assertThat(leaseEndNs - process.getLoop().getClock().getMonotonicNs())
+                .isBetween(REPLICA_LEASE_NS / 2, REPLICA_LEASE_NS);
+    }
+
+    @Test
+    void shouldGrantNoLeaseWhileNewerFilesCannotBeStored() {
+        publishedRevision = 7;
+
+        new ConfigPoller(simulation.startProcess("gateway").getLoop(), CREDENTIALS, 0, new RevisionRecorder());
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(receivedRevision).isEqualTo(7);
+        assertThat(leaseEndNs).isZero();
+    }
+
     private final class RevisionRecorder implements ConfigPoller.Listener {
         @Override
         public ConfigVersion getVersion() {
@@ -117,6 +165,11 @@ class ConfigPollerTest {
         @Override
         public void onNewerFiles(ConfigFiles files) {
             receivedRevision = files.revision();
+        }
+
+        @Override
+        public void onLease(long endNs) {
+            leaseEndNs = Math.max(leaseEndNs, endNs);
         }
 
         @Override

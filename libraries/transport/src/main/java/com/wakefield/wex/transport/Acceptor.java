@@ -10,6 +10,11 @@ public interface Acceptor {
     @Nullable
     String findPassword(String username);
 
+    /** Returns whether {@code username} has a member's password, which is valid only under the credential lease. */
+    default boolean isRevocable(String username) {
+        return false;
+    }
+
     /**
      * Passes {@code onDecision}, now or later, whether a failed authentication is final. Otherwise the client is told
      * to try again.

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.transport.StageLatencies.Stage;
+import com.wakefield.wex.transport.auth.CredentialLease;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +44,7 @@ public final class EventLoop implements AutoCloseable {
     private final WritePacer pacer = new WritePacer();
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final StageLatencies stageLatencies = new StageLatencies();
+    private final CredentialLease credentialLease;
     private final EndpointRedirects redirects = new EndpointRedirects();
 
     private @Nullable FrameCompressor compressor;
@@ -71,6 +73,7 @@ public final class EventLoop implements AutoCloseable {
         this.ioScheduler = new IoScheduler(clock);
         this.nowNs = clock.getMonotonicNs();
         this.completePollNs = nowNs;
+        credentialLease = new CredentialLease(getClock());
     }
 
     /** Returns the monotonic time as of the last socket read or the start of the current step of the loop. */
@@ -141,6 +144,10 @@ public final class EventLoop implements AutoCloseable {
         this.eventRecorder = eventRecorder;
     }
 
+    public CredentialLease getCredentialLease() {
+        return credentialLease;
+    }
+
     public EndpointRedirects getRedirects() {
         return redirects;
     }
@@ -183,7 +190,7 @@ public final class EventLoop implements AutoCloseable {
                 (connection, cause) -> connection.disconnect(DisconnectReason.LIMIT_EXCEEDED, cause));
         return network.listen(endpoint, socket -> {
             ServerHandshake handshake =
-                    new ServerHandshake(signer, getRandom(), acceptor, nodeIdentity, unauthenticated);
+                    new ServerHandshake(signer, getRandom(), acceptor, credentialLease, nodeIdentity, unauthenticated);
             handshake.sendChallenge(new Connection(this, socket, options, handshake));
         });
     }

@@ -7,6 +7,7 @@ import com.wakefield.wex.protocol.codec.ChallengeEncoder;
 import com.wakefield.wex.protocol.codec.ChallengeResponseDecoder;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.IntroductionDecoder;
+import com.wakefield.wex.transport.auth.CredentialLease;
 import java.security.MessageDigest;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
@@ -20,6 +21,7 @@ final class ServerHandshake implements ConnectionHandler {
 
     private final Signer signer;
     private final Acceptor acceptor;
+    private final CredentialLease lease;
     private final @Nullable NodeIdentity identity;
     private final UnauthenticatedConnections<Connection> unauthenticated;
     private final byte[] serverNonce = new byte[Signer.NONCE_LENGTH];
@@ -29,10 +31,12 @@ final class ServerHandshake implements ConnectionHandler {
             Signer signer,
             RandomGenerator random,
             Acceptor acceptor,
+            CredentialLease lease,
             @Nullable NodeIdentity identity,
             UnauthenticatedConnections<Connection> unauthenticated) {
         this.signer = signer;
         this.acceptor = acceptor;
+        this.lease = lease;
         this.identity = identity;
         this.unauthenticated = unauthenticated;
         random.nextBytes(serverNonce);
@@ -79,6 +83,10 @@ final class ServerHandshake implements ConnectionHandler {
                 Signer.CLIENT_LABEL, serverNonce, clientNonce, username, Objects.requireNonNullElse(password, "-"));
         if (!MessageDigest.isEqual(expectedSignature, signature) || password == null) {
             refuseCredentials(connection);
+            return;
+        }
+        if (acceptor.isRevocable(username) && lease.hasExpired()) {
+            connection.disconnect(DisconnectReason.CLOSED, CredentialLease.EXPIRY_TEXT);
             return;
         }
         int oldestVersion = acceptor.getOldestProtocolVersion(username);

@@ -71,6 +71,21 @@ class SessionProtocolTest {
     }
 
     @Test
+    void shouldAuthenticateNobodyWithoutTheCredentialLease() {
+        TestInitiator member = exchange.logOn("fix-2");
+        exchange.getProcess(exchange.getFixPrimary())
+                .getLoop()
+                .getCredentialLease()
+                .setEndNs(Long.MIN_VALUE);
+
+        TestInitiator refused = exchange.connect("fix-1");
+        refused.sendLogon("");
+
+        refused.expectDisconnectWithoutMessage();
+        member.enterOrder("11=A");
+    }
+
+    @Test
     void shouldRefuseAFixPasswordAtAnOrderGateway() {
         exchange.logInNatively(exchange.getAccount("fix-1").credentials(), report -> {});
 

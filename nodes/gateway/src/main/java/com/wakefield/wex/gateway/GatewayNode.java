@@ -169,6 +169,13 @@ public final class GatewayNode implements ManagedNode, Acceptor {
     }
 
     @Override
+    public boolean isRevocable(String username) {
+        // A FIX gateway logs its sessions in with the cluster secret.
+        Account account = directory.findAccount(username);
+        return account != null && !account.protocol().isFix();
+    }
+
+    @Override
     public void verifyRefusal(Consumer<Boolean> onDecision) {
         refusalVerifier.verifyRefusal(onDecision);
     }

@@ -148,6 +148,11 @@ final class BinaryFeedServer implements Acceptor {
     }
 
     @Override
+    public boolean isRevocable(String username) {
+        return accountsByUsername.containsKey(username);
+    }
+
+    @Override
     public int getOldestProtocolVersion(String username) {
         return accountsByUsername.containsKey(username) ? ProtocolVersion.OLDEST : ProtocolVersion.CURRENT;
     }

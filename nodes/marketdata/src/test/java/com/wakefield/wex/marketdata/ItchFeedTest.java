@@ -11,6 +11,7 @@ import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.testsupport.RecordedMetrics;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.RestartRequiredException;
+import com.wakefield.wex.transport.auth.CredentialLease;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -218,6 +219,17 @@ class ItchFeedTest {
 
         assertThat(reader.packets.get(0)).startsWith(expected);
         assertThat(reader.connection.isClosed()).isEqualTo(expected.startsWith("J"));
+    }
+
+    @Test
+    void shouldCloseWithoutAFinalRejectionWhileTheCredentialLeaseHasExpired() {
+        feed.getProcess(PUBLISHER).getLoop().getCredentialLease().setEndNs(Long.MIN_VALUE);
+
+        SoupReader reader = new SoupReader(
+                feed, PUBLISHER, Service.ITCH, "L%-6s%-10s%-10s%-20s15000".formatted("itch-1", "Password", "", "1"));
+
+        feed.waitUntil(reader.connection::isClosed);
+        assertThat(reader.packets).containsExactly("+" + CredentialLease.EXPIRY_TEXT);
     }
 
     @ParameterizedTest

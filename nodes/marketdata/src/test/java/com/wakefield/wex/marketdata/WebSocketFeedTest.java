@@ -163,6 +163,16 @@ class WebSocketFeedTest {
     }
 
     @Test
+    void shouldAskForARetryWhileTheCredentialLeaseHasExpired() {
+        loop.getCredentialLease().setEndNs(Long.MIN_VALUE);
+
+        Client client = new Client(LOGIN);
+
+        assertThat(client.waitForMessage("'type':'error'")).contains("no replica has confirmed");
+        client.waitForMessage("closed 1013");
+    }
+
+    @Test
     void shouldExplainEachInvalidRequestAndCloseOnlyThatConnection() {
         Client healthy = new Client(LOGIN, SUBSCRIBE);
         Map<List<String>, String> expectedErrors = Map.of(

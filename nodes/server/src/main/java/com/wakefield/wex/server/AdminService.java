@@ -10,6 +10,7 @@ import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.auth.CredentialLease;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,16 +27,18 @@ final class AdminService implements AutoCloseable {
     private final ConfigService configService;
     private @Nullable ConfigVersion version;
     private @Nullable Attachment attachment;
+    private long leaseEndNs;
     private boolean closed;
 
     /** A loop that has ended runs no more tasks, and its successor starts on the newest version. */
     private final List<CompletableFuture<Boolean>> applications = new ArrayList<>();
 
-    private record Attachment(Executor executor, Consumer<ConfigVersion> listener) {}
+    private record Attachment(Executor executor, CredentialLease lease, Consumer<ConfigVersion> listener) {}
 
     AdminService(ConfigStore store, ConfigVersion storedVersion, NodeConfig node) {
         server = new AdminServer(loop, node.getEndpoint(Service.ADMIN));
-        configService = new ConfigService(loop, server, store, storedVersion, node, this::applyVersion);
+        configService =
+                new ConfigService(loop, server, store, storedVersion, node, this::applyVersion, this::extendLease);
         server.createRegistry(Runnable::run)
                 .registerAsync(
                         StartCheck.QUERY,
@@ -62,6 +65,11 @@ final class AdminService implements AutoCloseable {
         return requireNonNull(version);
     }
 
+    /** Returns the end of the credential lease, which is valid for any later result of {@link #getVersion}. */
+    synchronized long getLeaseEndNs() {
+        return leaseEndNs;
+    }
+
     /**
      * Passes the current version and each later one to {@code listener}, on {@code nodeLoop}. Returns a registry whose
      * handlers run there too.
@@ -69,7 +77,8 @@ final class AdminService implements AutoCloseable {
     synchronized OperationRegistry attachLoop(EventLoop nodeLoop, Consumer<ConfigVersion> listener) {
         ConfigVersion currentVersion = getVersion();
         nodeLoop.execute(() -> listener.accept(currentVersion));
-        attachment = new Attachment(nodeLoop::execute, listener);
+        attachment = new Attachment(nodeLoop::execute, nodeLoop.getCredentialLease(), listener);
+        extendLease(leaseEndNs);
         return server.createRegistry(attachment.executor);
     }
 
@@ -99,6 +108,14 @@ final class AdminService implements AutoCloseable {
             application.complete(true);
         });
         return application;
+    }
+
+    private synchronized void extendLease(long endNs) {
+        leaseEndNs = endNs;
+        Attachment target = attachment;
+        if (target != null) {
+            target.executor.execute(() -> target.lease.setEndNs(endNs));
+        }
     }
 
     private void runLoop() {

@@ -172,7 +172,9 @@ final class NodeRunner {
         Runnable refreshTask = () -> {
             if (!nodeConfig.kind().isReplicated() && pauseRefresher.refreshIfPaused()) {
                 // The loop reads its sockets before it runs the task that applies this version.
+                long leaseEndNs = admin.getLeaseEndNs();
                 applyVersion(node, admin.getVersion());
+                loop.getCredentialLease().setEndNs(leaseEndNs);
             }
         };
         // A pause can also begin within an iteration, before or during its poll.

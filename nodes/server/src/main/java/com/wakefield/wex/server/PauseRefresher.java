@@ -10,8 +10,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Extends a long pause of a gateway's, publisher's or relay's event loop until the configuration is current again. A
- * command that revokes a password succeeds without a paused node, which would otherwise accept that password until its
- * next poll.
+ * command that revokes a password succeeds without a paused node, which would otherwise read the connections of that
+ * password until its next poll.
  */
 final class PauseRefresher {
     private static final Logger LOG = LoggerFactory.getLogger(PauseRefresher.class);

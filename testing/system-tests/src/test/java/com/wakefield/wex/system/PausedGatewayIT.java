@@ -8,15 +8,16 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
-import com.wakefield.wex.config.TextFiles;
 import com.wakefield.wex.testsupport.RawConnection;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.auth.CredentialLease;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -49,13 +50,46 @@ class PausedGatewayIT extends SystemTestBase {
             }
             runUntilHandshakeEnds(loop, connection);
 
-            if (connection.isOpen() || connection.getCloseText().matches(".*(revoked|was changed).*")) {
-                assertThat(TextFiles.read(workingDirectory.resolve("D/logs/" + node.name() + ".log")))
-                        .as("the log of a node that has authenticated the old password")
-                        .contains("no replicas have confirmed the configuration");
-            } else {
-                assertThat(connection.getCloseText()).contains("wrong password");
+            assertThat(connection.getCloseText()).containsAnyOf("wrong password", CredentialLease.EXPIRY_TEXT);
+        }
+    }
+
+    @Test
+    void shouldNotAuthenticateARotatedPasswordAtNodesThatCannotPoll() throws IOException {
+        createCluster("--gateways 1 --sessions 2 --set reserved_orders=1000 --publishers 1 --relays 0");
+        ClusterConfig config = loadClusterConfig();
+        Credentials oldCredentials =
+                config.getAccounts(AccessProtocol.NATIVE).get(0).credentials();
+        List<JsonNode> clientNodes = waitForNodes(2, hasField("kind", "gateway").or(hasField("kind", "publisher")));
+        List<JsonNode> replicas = waitForNodes(3, hasField("kind", "replica"));
+        Endpoint gateway = config.getNodes(NodeKind.GATEWAY).get(0).getEndpoint(Service.ORDER);
+        Endpoint publisher = config.getNodes(NodeKind.PUBLISHER).get(0).getEndpoint(Service.FEED);
+        Credentials feedCredentials =
+                config.getAccounts(AccessProtocol.FEED).get(0).credentials();
+
+        try (EventLoop loop = new EventLoop(new SystemPlatform())) {
+            sendSignal("STOP", clientNodes);
+            try {
+                runWex("admin rotate-credential --dir D --timeout 10 " + oldCredentials.username());
+                sendSignal("STOP", replicas);
+                sendSignal("CONT", clientNodes);
+                for (RawConnection connection : List.of(
+                        RawConnection.connect(loop, gateway, oldCredentials),
+                        RawConnection.connect(loop, publisher, feedCredentials))) {
+                    runUntilHandshakeEnds(loop, connection);
+                    assertThat(connection.isOpen()).isFalse();
+                    assertThat(connection.getCloseText()).contains(CredentialLease.EXPIRY_TEXT);
+                }
+            } finally {
+                sendSignal("CONT", clientNodes);
+                sendSignal("CONT", replicas);
             }
+
+            WexProcess.waitUntil("a login with a valid password", () -> {
+                RawConnection connection = RawConnection.connect(loop, publisher, feedCredentials);
+                runUntilHandshakeEnds(loop, connection);
+                return connection.isOpen();
+            });
         }
     }
 

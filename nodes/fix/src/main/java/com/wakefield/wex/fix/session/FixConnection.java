@@ -16,6 +16,7 @@ import com.wakefield.wex.transport.ArrivalEstimator;
 import com.wakefield.wex.transport.ByteConnection;
 import com.wakefield.wex.transport.Socket;
 import com.wakefield.wex.transport.Timer;
+import com.wakefield.wex.transport.auth.CredentialLease;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -103,6 +104,9 @@ final class FixConnection implements ByteConnection.Handler, MessageReader.Liste
         senderCompId = fields.getValue(FIX44Tags.SenderCompID).toString();
         if (fields.getMsgType() != FIX44MsgTypes.Logon) {
             throw new ProtocolException("the first message must be a Logon");
+        }
+        if (server.getLoop().getCredentialLease().hasExpired()) {
+            throw new ProtocolException(CredentialLease.EXPIRY_TEXT);
         }
         Account account = server.getDirectory()
                 .authenticate(senderCompId, fields.getValue(FIX44Tags.Password).toString());

@@ -12,6 +12,7 @@ import com.wakefield.wex.transport.ByteConnection;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Socket;
 import com.wakefield.wex.transport.Timer;
+import com.wakefield.wex.transport.auth.CredentialLease;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ final class SoupConnection implements ByteConnection.Handler {
             + SoupPackets.SEQUENCE_LENGTH;
 
     private final SoupServer server;
+    private final CredentialLease credentialLease;
     private final ByteConnection connection;
     private final Timer checkTimer;
     private final Timer sequenceTimer;
@@ -62,6 +64,7 @@ final class SoupConnection implements ByteConnection.Handler {
     SoupConnection(EventLoop loop, Socket socket, SoupServer server) {
 
         this.server = server;
+        this.credentialLease = loop.getCredentialLease();
         this.connection = new ByteConnection(socket, this);
         this.checkTimer = loop.createTimer(this::checkTimeouts);
         this.sequenceTimer = loop.createTimer(this::rejectSequence);
@@ -177,7 +180,10 @@ final class SoupConnection implements ByteConnection.Handler {
         sessionName = session.isEmpty() ? server.getSessionName() : session;
         cursorFactory = server.findCursorFactory(sessionName);
         Account loginAccount = server.findAccount(username, password);
-        if (loginAccount == null) {
+        if (credentialLease.hasExpired()) {
+            // A client takes a Login Rejected packet for final.
+            disconnect(CredentialLease.EXPIRY_TEXT);
+        } else if (loginAccount == null) {
             rejectLogin(SoupPackets.REJECT_NOT_AUTHORIZED, "unknown username or wrong password");
         } else if (cursorFactory == null) {
             rejectLogin(SoupPackets.REJECT_SESSION_UNAVAILABLE, "the current session is " + server.getSessionName());

@@ -111,9 +111,13 @@ final class WebSocketConnection implements ByteConnection.Handler {
 
     /** Reports {@code cause} as an error message, or as an HTTP response before the upgrade, and closes. */
     void disconnect(String cause) {
+        disconnect(cause, WebSocketCloseStatus.POLICY_VIOLATION);
+    }
+
+    void disconnect(String cause, WebSocketCloseStatus status) {
         if (codec.isUpgraded()) {
             sendText(FeedJson.encodeError(cause));
-            closeWith(new CloseWebSocketFrame(WebSocketCloseStatus.POLICY_VIOLATION));
+            closeWith(new CloseWebSocketFrame(status));
         } else {
             closeWith(new DefaultFullHttpResponse(
                     HttpVersion.HTTP_1_0, HttpResponseStatus.BAD_REQUEST, Unpooled.copiedBuffer(cause, UTF_8)));

@@ -27,6 +27,8 @@ import com.wakefield.wex.transport.OutputBuffer;
 import com.wakefield.wex.transport.Socket;
 import com.wakefield.wex.transport.Timer;
 import com.wakefield.wex.transport.UnauthenticatedConnections;
+import com.wakefield.wex.transport.auth.CredentialLease;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.security.MessageDigest;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -251,6 +253,10 @@ public final class WebSocketFeedServer {
         private void onLogin(FeedRequest request) {
             request.checkFieldNames("username", "password", "depth", "interval_ms");
             Conflation conflation = request.getConflation();
+            if (loop.getCredentialLease().hasExpired()) {
+                connection.disconnect(CredentialLease.EXPIRY_TEXT, WebSocketCloseStatus.TRY_AGAIN_LATER);
+                return;
+            }
             account = findAccount(request.getText("username"), request.getText("password"));
             if (account == null) {
                 connection.disconnect("unknown username or wrong password");
