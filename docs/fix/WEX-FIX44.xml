@@ -91,15 +91,16 @@
       <field name="Username" required="N" use="ignored"/>
       <field name="Password" required="N"/>
       <field name="CancelOnDisconnectMs" required="N"/>
+      <field name="ReportContraMember" required="N"/>
     </message>
     <message name="NewOrderSingle" msgtype="D" msgcat="app">
       <field name="ClOrdID" required="Y"/>
-      <field name="SecondaryClOrdID" required="N" use="ignored"/>
+      <field name="SecondaryClOrdID" required="N"/>
       <field name="ClOrdLinkID" required="N" use="ignored"/>
       <component name="Parties" required="N" use="ignored"/>
       <field name="TradeOriginationDate" required="N" use="ignored"/>
       <field name="TradeDate" required="N"/>
-      <field name="Account" required="N" use="ignored"/>
+      <field name="Account" required="N"/>
       <field name="AcctIDSource" required="N" use="ignored"/>
       <field name="AccountType" required="N" use="ignored"/>
       <field name="DayBookingInst" required="N" use="refused"/>
@@ -163,7 +164,7 @@
       <field name="ExpireTime" required="N" use="refused"/>
       <field name="GTBookingInst" required="N" use="refused"/>
       <component name="CommissionData" required="N" use="refused"/>
-      <field name="OrderCapacity" required="N" use="ignored"/>
+      <field name="OrderCapacity" required="N"/>
       <field name="OrderRestrictions" required="N" use="ignored"/>
       <field name="CustOrderCapacity" required="N" use="ignored"/>
       <field name="ForexReq" required="N"/>
@@ -209,7 +210,7 @@
       <field name="ClOrdLinkID" required="N" use="ignored"/>
       <field name="ListID" required="N" use="refused"/>
       <field name="OrigOrdModTime" required="N" use="refused"/>
-      <field name="Account" required="N" use="ignored"/>
+      <field name="Account" required="N"/>
       <field name="AcctIDSource" required="N" use="ignored"/>
       <field name="AccountType" required="N" use="ignored"/>
       <field name="DayBookingInst" required="N" use="refused"/>
@@ -272,7 +273,7 @@
       <field name="ExpireTime" required="N" use="refused"/>
       <field name="GTBookingInst" required="N" use="refused"/>
       <component name="CommissionData" required="N" use="refused"/>
-      <field name="OrderCapacity" required="N" use="ignored"/>
+      <field name="OrderCapacity" required="N"/>
       <field name="OrderRestrictions" required="N" use="ignored"/>
       <field name="CustOrderCapacity" required="N" use="ignored"/>
       <field name="ForexReq" required="N"/>
@@ -326,19 +327,25 @@
       <field name="SecondaryOrderID" required="N"/>
       <field name="ClOrdID" required="Y"/>
       <field name="OrigClOrdID" required="N"/>
+      <field name="SecondaryClOrdID" required="N"/>
       <field name="OrdStatusReqID" required="N"/>
+      <group name="NoContraBrokers" required="N">
+        <field name="ContraBroker" required="N"/>
+      </group>
       <field name="ExecID" required="Y"/>
       <field name="SecondaryExecID" required="N"/>
       <field name="ExecType" required="Y"/>
       <field name="OrdStatus" required="Y"/>
       <field name="OrdRejReason" required="N"/>
       <field name="ExecRestatementReason" required="N"/>
+      <field name="Account" required="N"/>
       <field name="Symbol" required="Y"/>
       <field name="Side" required="Y"/>
       <field name="OrderQty" required="Y"/>
       <field name="OrdType" required="N"/>
       <field name="Price" required="N"/>
       <field name="TimeInForce" required="N"/>
+      <field name="OrderCapacity" required="N"/>
       <field name="LastQty" required="N"/>
       <field name="LastPx" required="N"/>
       <field name="LastLiquidityInd" required="N"/>
@@ -358,6 +365,8 @@
       <field name="ClOrdID" required="Y"/>
       <field name="OrigClOrdID" required="Y"/>
       <field name="OrdStatus" required="Y"/>
+      <field name="SecondaryClOrdID" required="N"/>
+      <field name="Account" required="N"/>
       <field name="CxlRejResponseTo" required="Y"/>
       <field name="CxlRejReason" required="Y"/>
       <field name="TransactTime" required="Y"/>
@@ -863,6 +872,7 @@
       <value enum="15" description="REPEATING_GROUP_FIELDS_OUT_OF_ORDER"/>
       <value enum="16" description="INCORRECT_NUMINGROUP_COUNT_FOR_REPEATING_GROUP"/>
     </field>
+    <field number="375" name="ContraBroker" type="STRING"/>
     <field number="376" name="ComplianceID" type="STRING"/>
     <field number="377" name="SolicitedFlag" type="BOOLEAN"/>
     <field number="378" name="ExecRestatementReason" type="INT">
@@ -873,6 +883,7 @@
       <value enum="3" description="UNSUPPORTED_MESSAGE_TYPE"/>
       <value enum="6" description="NOT_AUTHORIZED"/>
     </field>
+    <field number="382" name="NoContraBrokers" type="NUMINGROUP"/>
     <field number="383" name="MaxMessageSize" type="LENGTH"/>
     <field number="384" name="NoMsgTypes" type="NUMINGROUP"/>
     <field number="385" name="MsgDirection" type="CHAR"/>
@@ -1100,5 +1111,6 @@
       <value enum="3" description="CANCEL_BOTH"/>
     </field>
     <field number="5006" name="CancelOnDisconnectMs" type="INT"/>
+    <field number="5007" name="ReportContraMember" type="BOOLEAN"/>
   </fields>
 </fix>

@@ -56,3 +56,11 @@ define_mutation no-sweep-debt-of-the-partition SweepMeter \
   'state.sweepDebt.addOrders(chargedCount,' 'state.sweepDebt.addOrders(0,'
 define_mutation no-total-order-limit MarketState \
   '- orderIndex.getOrderCount();' ';'
+
+# Attributes
+test=matching.ReferenceEquivalenceTest \
+  define_mutation leak-extension-records MarketState \
+  'extensions.freeExtension(order);' ''
+test=matching.ReferenceEquivalenceTest \
+  define_mutation snapshot-no-member-names MemberNamesSection \
+  'output.writeUTF(session.getMemberName());' 'output.writeUTF("");'

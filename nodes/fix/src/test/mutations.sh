@@ -31,3 +31,8 @@ test=fix.SequenceGapTest#shouldExecuteACancelFromTheGapBeforeConfirmingALogout \
 test=fix.SequenceGapTest#shouldCountAResentSessionMessageOnlyForItsNumber \
   define_mutation execute-a-resent-fix-session-message SessionProtocol \
   'isNeverResent(msgType) &&' 'false && isNeverResent(msgType) &&'
+
+# Attributes
+test=fix.OrderAttributesTest#shouldResendTheFieldsFromDiskAndKeepThemThroughARestartFromASnapshot \
+  define_mutation snapshot-no-overflow-block OverflowBlock \
+  'output.write(buffer.byteArray(), 0, length);' 'output.write(new byte[length]);'

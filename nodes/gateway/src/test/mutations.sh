@@ -4,7 +4,7 @@
 define_mutation no-resend-after-failover PartitionClient \
   'window.resendAll(link);' ''
 define_mutation busy-for-a-possibly-effective-id SessionRoute \
-  'isFinal = isUnusedId(request, knownDuplicate);' 'isFinal = true;'
+  'isFinal = isUnusedId(input.request(), Booleans.decode(input.knownDuplicate()));' 'isFinal = true;'
 define_mutation forward-a-retry-of-a-busy-id RequestRouter \
   'Booleans.encode(knownDuplicate)' 'Booleans.encode(false)'
 define_mutation skip-missed-reports ReportStream \
@@ -42,7 +42,7 @@ test=gateway.CancelFloodTest#shouldNotAgeOtherMembersOrdersWhileReadingAFlood \
   define_mutation read-a-flood-without-a-quota MemberConnection \
   'connection.enableReadQuota();' ''
 define_mutation forget-the-age-of-a-resent-order InputWindow \
-  'batchStartNs - buffer.getLong(slotOffset + ARRIVAL_OFFSET)' '0'
+  'batchStartNs - inputs.getBuffer().getLong(slotOffset + ARRIVAL_OFFSET)' '0'
 test=gateway.QueueLimitTest#shouldAddTheWaitsOfAllStages \
   define_mutation ignore-the-wait-that-a-member-states RequestRouter \
   'MICROSECONDS.toNanos(message.queuedUs())' '0'
@@ -73,3 +73,8 @@ test=ClientScenarioTest#shouldCancelThroughTwoBackupsAtTheOnlyGateway \
 test=gateway.NetworkCutTest#shouldAskTheMemberToMoveWhenOnlyOtherGatewaysReachThePartition \
   define_mutation keep-members-on-an-isolated-gateway IsolationDetector \
   'if (nowNs - changeTimesNs[index] >= MIN_STABLE_DURATION_NS)' 'if (false)'
+
+# Attributes
+test=gateway.OrderAttributesTest#shouldKeepEachOrdersAttributesThroughQueuesAFailoverAndAReplayFromDisk \
+  define_mutation resend-another-orders-attributes InputSlots \
+  'longFrames.getOffset(slots.getBuffer().getLong(slotOffset + LONG_FRAME_SEQUENCE_OFFSET))' 'longFrames.getHeadOffset()'

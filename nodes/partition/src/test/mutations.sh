@@ -37,3 +37,8 @@ test=gateway.NetworkCutTest#shouldHandOverToAReachableReplicaWhenNoGatewayReache
 test=partition.ReplicaNodeTest#shouldSendTheSessionsStatusBeforeAReplay \
   define_mutation replay-before-the-login-status ReportSender \
   'sendStatus(session, isCurrent);' 'if (isCurrent) { sendStatus(session, true); }'
+
+# Attributes
+test=gateway.OrderAttributesTest#shouldKeepEachOrdersAttributesThroughQueuesAFailoverAndAReplayFromDisk \
+  define_mutation store-reports-without-attributes ReportBlock \
+  'if (attributesLength == 0) {' 'if (attributesLength >= 0) {'

@@ -56,7 +56,7 @@
     <field name="session" id="2" type="int32"/>
   </sbe:message>
 
-  <sbe:message name="FixRequestInput" id="204" description="An application message from a member.">
+  <sbe:message name="FixRequestInput" id="204" description="An application message from a member. The payload is its attributes.">
     <field name="msgSeqNum" id="1" type="int64"/>
     <field name="request" id="2" type="Request" description="The state machine assigns its IDs."/>
     <field name="msgType" id="3" type="char"/>
@@ -152,7 +152,7 @@
     <field name="session" id="4" type="int32"/>
   </sbe:message>
 
-  <!-- The two stored messages cannot grow: their lengths determine the slots of the output log. -->
+  <!-- These two blocks cannot grow: their lengths determine the slots of the output log. An order message has attributes as its payload. -->
   <sbe:message name="FixSessionMessage" id="210" description="A sent message that concerns no order.">
     <field name="refSeqNum" id="1" type="int64" description="BeginSeqNo in a ResendRequest; NextExpectedMsgSeqNum in a Logon."/>
     <field name="refTagId" id="2" type="int32"/>

@@ -5,6 +5,7 @@
   <xi:include href="common-types.xml"/>
 
   <types>
+    <type name="MemberName" primitiveType="char" length="32" characterEncoding="US-ASCII"/>
     <type name="OperatorName" primitiveType="char" length="32" characterEncoding="UTF-8"/>
   </types>
 
@@ -33,7 +34,7 @@
     <field name="loginFlags" id="10" type="OptionalUint8" sinceVersion="4" description="As in Login."/>
   </sbe:message>
 
-  <sbe:message name="OrderInput" id="33">
+  <sbe:message name="OrderInput" id="33" description="The payload is the attributes of an enter.">
     <field name="request" id="1" type="Request"/>
     <field name="knownDuplicate" id="2" type="BooleanType" description="orderId did not increase on its connection."/>
     <field name="queuedUs" id="3" type="uint16"/>
@@ -116,5 +117,10 @@
   <sbe:message name="DelistInput" id="48" description="Keeps a listed symbol closed, or ends that.">
     <field name="symbol" id="1" type="int64"/>
     <field name="delisted" id="2" type="BooleanType"/>
+  </sbe:message>
+
+  <sbe:message name="MemberNameInput" id="150" sinceVersion="4" description="Sets how fills name a session's member.">
+    <field name="session" id="1" type="int32"/>
+    <field name="member" id="2" type="MemberName"/>
   </sbe:message>
 </sbe:messageSchema>

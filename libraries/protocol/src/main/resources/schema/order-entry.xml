@@ -55,6 +55,7 @@
       <validValue name="RATE_LIMIT">23</validValue>
       <validValue name="SWEEP_LIMIT">24</validValue>
       <validValue name="SESSION_RULES_MISSING">25</validValue>
+      <validValue name="INVALID_ATTRIBUTE">30</validValue>
       <validValue name="PARTITION_RECOVERED">40</validValue>
       <validValue name="EXPIRED_UNSENT">41</validValue>
       <validValue name="CANCELED_UNSENT">42</validValue>
@@ -110,7 +111,7 @@
       description="The session's grace period in this partition from now on, or 0 for no cancel on disconnect."/>
   </sbe:message>
 
-  <sbe:message name="OrderRequest" id="15">
+  <sbe:message name="OrderRequest" id="15" description="From version 4, the payload is the attributes of an enter.">
     <field name="request" id="1" type="Request"/>
     <field name="highestSentOrderId" id="2" type="OptionalInt64" sinceVersion="2"
       description="Of a cancel or mass cancel: no order ID up to this one takes effect after it."/>
@@ -120,7 +121,8 @@
       description="How long the request has already waited, as in a FIX gateway. It counts toward the 5 ms limit."/>
   </sbe:message>
 
-  <sbe:message name="Report" id="16">
+  <!-- Replicas hash and store this block, so it never changes. A new field is an attribute. -->
+  <sbe:message name="Report" id="16" description="The payload is its attributes.">
     <field name="reportType" id="1" type="ReportType"/>
     <field name="side" id="2" type="Side"/>
     <field name="reason" id="3" type="Reason"/>

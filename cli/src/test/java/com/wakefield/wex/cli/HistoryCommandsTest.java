@@ -8,6 +8,7 @@ import com.wakefield.wex.checker.reference.ReferenceExchange;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
@@ -217,6 +218,7 @@ class HistoryCommandsTest {
             writer.recordRequest(
                     session,
                     new RequestDecoder().wrap(input.buffer(), input.request().offset()),
+                    Attributes.NONE,
                     nowNs);
         });
     }

@@ -4,15 +4,18 @@ import com.wakefield.wex.cli.output.Timestamps;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.CsvWriter;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.csv.AttributeColumns;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
 import com.wakefield.wex.protocol.ReportListener;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Liquidity;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +26,7 @@ final class PartitionTrades implements ReportListener {
             + "buy_member,buy_session,buy_order_id,buy_exchange_order_id,"
             + "sell_member,sell_session,sell_order_id,sell_exchange_order_id";
 
-    private record Party(int session, long orderId, long exchangeOrderId) {}
+    private record Party(int session, long orderId, long exchangeOrderId, Attributes attributes) {}
 
     private final CsvWriter csv;
     private final ClusterConfig config;
@@ -34,7 +37,7 @@ final class PartitionTrades implements ReportListener {
     private String timeCell = "";
 
     PartitionTrades(Path file, ClusterConfig config, NodeConfig replica) {
-        this.csv = new CsvWriter(file, replica.partition() == 0 ? List.of(HEADER.split(",")) : List.of());
+        this.csv = new CsvWriter(file, replica.partition() == 0 ? getColumnNames() : List.of());
         this.config = config;
         this.replica = replica;
         config.removedSessions().forEach((session, member) -> memberCells.put(session, CsvWriter.formatText(member)));
@@ -66,7 +69,8 @@ final class PartitionTrades implements ReportListener {
         if (report.reportType() != ReportType.FILLED) {
             return;
         }
-        Party party = new Party(report.session(), report.orderId(), report.exchangeOrderId());
+        Party party =
+                new Party(report.session(), report.orderId(), report.exchangeOrderId(), Attributes.copyFrom(report));
         if (firstParty == null) {
             firstParty = party;
             return;
@@ -79,10 +83,21 @@ final class PartitionTrades implements ReportListener {
         csv.addOptionalPrice(report.price());
         csv.addNumber(report.quantity());
         csv.addSide(isBuy == (report.liquidity() == Liquidity.REMOVED) ? Side.BUY : Side.SELL);
-        addParty(isBuy ? party : firstParty);
-        addParty(isBuy ? firstParty : party);
+        Party buyer = isBuy ? party : firstParty;
+        Party seller = isBuy ? firstParty : party;
+        addParty(buyer);
+        addParty(seller);
+        AttributeColumns.addCells(csv, buyer.attributes);
+        AttributeColumns.addCells(csv, seller.attributes);
         csv.endRow();
         firstParty = null;
+    }
+
+    private static List<String> getColumnNames() {
+        List<String> names = new ArrayList<>(List.of(HEADER.split(",")));
+        names.addAll(AttributeColumns.getNames("buy_"));
+        names.addAll(AttributeColumns.getNames("sell_"));
+        return names;
     }
 
     private void addTime(long timestampNs) {

@@ -18,6 +18,7 @@ import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.MarkInputDecoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
+import com.wakefield.wex.protocol.codec.MemberNameInputDecoder;
 import com.wakefield.wex.protocol.codec.PartitionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
 import com.wakefield.wex.protocol.codec.ReferencePriceInputDecoder;
@@ -58,6 +59,10 @@ record ControlInputText(int session, long symbol, String text) {
                                 + " max_order_quantity=" + rules.maxOrderQuantity()
                                 + " max_order_notional=" + MembersFile.formatNotional(rules.maxOrderNotional())
                                 + " self_trade_prevention=" + EnumNames.format(rules.selfTradePrevention()));
+            }
+            case MemberNameInputDecoder.TEMPLATE_ID -> {
+                MemberNameInputDecoder name = input.decode(new MemberNameInputDecoder());
+                yield describeSessionInput("member-name", name.session(), " member=" + name.member());
             }
             case SymbolRulesInputDecoder.TEMPLATE_ID -> {
                 SymbolRulesInputDecoder listing = input.decode(new SymbolRulesInputDecoder());

@@ -6,6 +6,7 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.attribute.AttributeDecoder;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
@@ -76,6 +77,7 @@ final class InputFormatter {
         appendUnlessZero(text, "login_number", order.loginNumber());
         appendUnlessZero(text, "queued_us", order.queuedUs());
         return text.append(Booleans.decode(order.knownDuplicate()) ? " known_duplicate=true" : "")
+                .append(new AttributeDecoder().wrap(order))
                 .toString();
     }
 

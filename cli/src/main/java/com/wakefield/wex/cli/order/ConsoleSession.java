@@ -10,11 +10,10 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
-import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.Reports;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
-import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
 import com.wakefield.wex.transport.Endpoint;
@@ -29,7 +28,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** A trading session with blocking methods, which prints the reports that follow its login. */
@@ -131,7 +129,7 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
         int rank = REFUSALS.indexOf(report.reportType());
         if (isAnswer && rank >= 0) {
             if (refusal == null || rank > REFUSALS.indexOf(refusal.reportType())) {
-                refusal = copyReport(report);
+                refusal = Reports.decodeFrame(Reports.copyFrame(report));
             }
         } else if (isAnswer || report.reportSequence() > lastEarlierSequences[report.partition()]) {
             hasEffect |= isAnswer;
@@ -198,12 +196,6 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
         printer.printReport(report);
         throw new IllegalStateException("the exchange answered " + EnumNames.format(report.reportType())
                 + (report.reason() == Reason.NONE ? "" : ": " + EnumNames.format(report.reason())));
-    }
-
-    private static ReportDecoder copyReport(ReportDecoder report) {
-        UnsafeBuffer copy = Frame.allocate(new ReportEncoder());
-        copy.putBytes(Frame.HEADER_LENGTH, report.buffer(), report.offset(), ReportDecoder.BLOCK_LENGTH);
-        return new Frame().wrap(copy, 0).decode(new ReportDecoder());
     }
 
     private void runLoopUntil(BooleanSupplier condition) {

@@ -3,10 +3,9 @@ package com.wakefield.wex.cli.order;
 import static java.util.Objects.requireNonNullElse;
 
 import com.wakefield.wex.config.EnumNames;
-import com.wakefield.wex.config.MembersFile;
-import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
 import org.jspecify.annotations.Nullable;
@@ -41,29 +40,21 @@ public final class OrderCommand {
                             description = "Default: day, or ioc for a market order.")
                     @Nullable
                     String timeInForceText,
-            @Option(names = "--post-only", description = "Rejects the order if it would trade on arrival.")
-                    boolean postOnly,
-            @Option(
-                            names = "--self-trade-prevention",
-                            paramLabel = "MODE",
-                            defaultValue = "none",
-                            description =
-                                    "What to cancel instead of trading with the same member: cancel-newest, cancel-oldest"
-                                            + " or cancel-both. Default: the member's setting.")
-                    String selfTradeText) {
-        int flags = OrderFlags.encode(postOnly, MembersFile.parseSelfTradePrevention(selfTradeText));
+            @Mixin EnterOptions options) {
+        int flags = options.parseFlags();
+        Attributes attributes = options.parseAttributes();
         Side side = EnumNames.parse(sideText, SIDES);
         long symbol = Symbols.encode(symbolText);
         boolean market = priceText.equalsIgnoreCase("market");
         TimeInForce timeInForce =
                 EnumNames.parse(requireNonNullElse(timeInForceText, market ? "ioc" : "day"), TIMES_IN_FORCE);
         if (market) {
-            login.sendOrder(
-                    (session, orderId) -> session.enterMarket(orderId, symbol, side, quantity, timeInForce, flags));
+            login.sendOrder((session, orderId) ->
+                    session.enterMarket(orderId, symbol, side, quantity, timeInForce, flags, attributes));
         } else {
             int price = Prices.parse(priceText);
-            login.sendOrder(
-                    (session, orderId) -> session.enter(orderId, symbol, side, quantity, price, timeInForce, flags));
+            login.sendOrder((session, orderId) ->
+                    session.enter(orderId, symbol, side, quantity, price, timeInForce, flags, attributes));
         }
     }
 

@@ -4,6 +4,7 @@ import com.wakefield.wex.cli.output.BufferedOutput;
 import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.attribute.AttributeDecoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
@@ -13,6 +14,7 @@ import java.io.PrintWriter;
 /** Prints a report as one line: its type, then {@code key=value} for each field that applies. */
 final class ReportPrinter {
     private final BufferedOutput output;
+    private final AttributeDecoder attributes = new AttributeDecoder();
 
     ReportPrinter(PrintWriter writer) {
         output = new BufferedOutput(writer);
@@ -42,6 +44,9 @@ final class ReportPrinter {
                 report.partition());
         printField(report.reportType() == ReportType.NOTICE, "last_surviving_report", report.previousOrderId());
         printField(report.reason() != Reason.NONE, "reason", EnumNames.format(report.reason()));
+        if (!attributes.wrap(report).isEmpty()) {
+            output.getBuilder().append(attributes);
+        }
         output.endLine();
     }
 

@@ -1,6 +1,7 @@
 package com.wakefield.wex.client;
 
 import com.wakefield.wex.protocol.Requests;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.OrderRequestEncoder;
 import com.wakefield.wex.protocol.codec.Reason;
@@ -22,6 +23,7 @@ final class RetryQueue {
     private final UnansweredRequests requests;
     private final OrderRequestEncoder encoder = new OrderRequestEncoder();
     private final Long2ObjectHashMap<MassCancel> massCancelsByRequestId = new Long2ObjectHashMap<>();
+    private final Long2ObjectHashMap<Attributes> attributesByRequestId = new Long2ObjectHashMap<>();
 
     private long highestOrderId;
     private long highestSentOrderId;
@@ -31,7 +33,7 @@ final class RetryQueue {
     private long firstUnsentOrderRequestId;
 
     /** An order that the library answers itself instead of sending it. */
-    record Withdrawal(RequestDecoder request, Reason reason) {}
+    record Withdrawal(RequestDecoder request, Attributes attributes, Reason reason) {}
 
     /** The order that a cancel or replace names. */
     private record Target(long symbol, long firstOrderId) {
@@ -83,13 +85,16 @@ final class RetryQueue {
      * @param isNew whether a mass cancel is not the application's retry of an earlier one, so that it covers every
      *     earlier order whatever a partition's mark is
      */
-    StoredRequest add(RequestDecoder request, boolean isNew, long nowNs) {
+    StoredRequest add(RequestDecoder request, Attributes attributes, boolean isNew, long nowNs) {
         long requestId = getNextRequestId();
         if (request.action() != Action.CANCEL) {
             highestOrderId = Math.max(highestOrderId, request.orderId());
         }
         if (request.action() == Action.MASS_CANCEL) {
             massCancelsByRequestId.put(requestId, new MassCancel(Requests.isForAllPartitions(request), isNew));
+        }
+        if (!attributes.isEmpty()) {
+            attributesByRequestId.put(requestId, attributes.copy());
         }
         return requests.add(request, nowNs, highestOrderId);
     }
@@ -103,6 +108,9 @@ final class RetryQueue {
     void onAnswer(ReportDecoder answer, int partitionCount) {
         if (massCancelsByRequestId.isEmpty() || isLastAnswer(answer, partitionCount)) {
             requests.remove(answer.requestId());
+            if (!attributesByRequestId.isEmpty()) {
+                attributesByRequestId.remove(answer.requestId());
+            }
         }
     }
 
@@ -120,7 +128,7 @@ final class RetryQueue {
         for (int index = 0; index < unsent.size(); index++) {
             RequestDecoder request = unsent.get(index).getRequest();
             if (reasons[index] != Reason.NONE) {
-                withdrawals.add(new Withdrawal(request, reasons[index]));
+                withdrawals.add(new Withdrawal(request, getAttributes(request), reasons[index]));
             } else if (!Requests.isCancel(request.action())) {
                 firstUnsentOrderRequestId = Math.min(firstUnsentOrderRequestId, request.requestId());
             }
@@ -142,7 +150,7 @@ final class RetryQueue {
         for (int index = 0; index < unanswered.size(); index++) {
             RequestDecoder request = unanswered.get(index).getRequest();
             if (reasons[index] != Reason.NONE && request.requestId() >= firstUnsentRequestId) {
-                withdrawals.add(new Withdrawal(request, reasons[index]));
+                withdrawals.add(new Withdrawal(request, getAttributes(request), reasons[index]));
                 continue;
             }
             appendRequest(unanswered.get(index), connection, loginNumber);
@@ -155,9 +163,17 @@ final class RetryQueue {
         return withdrawals;
     }
 
+    private Attributes getAttributes(RequestDecoder request) {
+        Attributes attributes = attributesByRequestId.isEmpty() ? null : attributesByRequestId.get(request.requestId());
+        return attributes == null ? Attributes.NONE : attributes;
+    }
+
     private void appendRequest(StoredRequest stored, Connection connection, int loginNumber) {
         RequestDecoder request = stored.getRequest();
-        Requests.copy(request, connection.append(encoder).request());
+        Attributes attributes = getAttributes(request);
+        Requests.copy(
+                request, connection.append(encoder, attributes.getLength()).request());
+        attributes.copyTo(encoder.buffer(), encoder.limit());
         if (Requests.isCancel(request.action())) {
             // The gateway does not know the orders that were withdrawn, or refused on an earlier connection.
             encoder.highestSentOrderId(stored.getHighestOrderId());

@@ -288,7 +288,13 @@ final class SessionConnection implements ConnectionHandler {
     }
 
     private void answerUnavailable(RetryQueue.Withdrawal withdrawal) {
-        onReport(refusal.encode(withdrawal.request(), session, 0, ReportType.UNAVAILABLE, withdrawal.reason())
+        onReport(refusal.encode(
+                        withdrawal.request(),
+                        withdrawal.attributes(),
+                        session,
+                        0,
+                        ReportType.UNAVAILABLE,
+                        withdrawal.reason())
                 .decode(reportDecoder));
     }
 

@@ -4,6 +4,7 @@ import com.wakefield.wex.protocol.LoginFlags;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.OrderType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
@@ -55,12 +56,25 @@ public final class TradingSession implements AutoCloseable {
     /** Enters a limit order with {@link OrderFlags}. */
     public long enter(
             long orderId, long symbol, Side side, int quantity, int price, TimeInForce timeInForce, int flags) {
+        return enter(orderId, symbol, side, quantity, price, timeInForce, flags, Attributes.NONE);
+    }
+
+    /** Enters a limit order with {@link OrderFlags} and {@link Attributes}, which each of its reports repeats. */
+    public long enter(
+            long orderId,
+            long symbol,
+            Side side,
+            int quantity,
+            int price,
+            TimeInForce timeInForce,
+            int flags,
+            Attributes attributes) {
         startRequest(Action.ENTER, orderId, symbol, quantity)
                 .side(side)
                 .price(price)
                 .timeInForce(timeInForce)
                 .flags((short) flags);
-        return send(requestDecoder);
+        return send(requestDecoder, attributes);
     }
 
     /** Enters a market order. What cannot trade at once is canceled. */
@@ -70,12 +84,24 @@ public final class TradingSession implements AutoCloseable {
 
     /** Enters a market order with {@link OrderFlags}. */
     public long enterMarket(long orderId, long symbol, Side side, int quantity, TimeInForce timeInForce, int flags) {
+        return enterMarket(orderId, symbol, side, quantity, timeInForce, flags, Attributes.NONE);
+    }
+
+    /** Enters a market order with {@link OrderFlags} and {@link Attributes}. */
+    public long enterMarket(
+            long orderId,
+            long symbol,
+            Side side,
+            int quantity,
+            TimeInForce timeInForce,
+            int flags,
+            Attributes attributes) {
         startRequest(Action.ENTER, orderId, symbol, quantity)
                 .side(side)
                 .orderType(OrderType.MARKET)
                 .timeInForce(timeInForce)
                 .flags((short) flags);
-        return send(requestDecoder);
+        return send(requestDecoder, attributes);
     }
 
     /** Gives the order entered as {@code firstOrderId} a new ID, a price, and a total that includes its fills. */
@@ -103,7 +129,7 @@ public final class TradingSession implements AutoCloseable {
      */
     public long massCancel(long symbol) {
         startRequest(Action.MASS_CANCEL, Math.min(getHighestOrderId(), Long.MAX_VALUE - 1) + 1, symbol, 0);
-        return sendRequest(requestDecoder, true);
+        return sendRequest(requestDecoder, Attributes.NONE, true);
     }
 
     /**
@@ -117,7 +143,20 @@ public final class TradingSession implements AutoCloseable {
 
     /** Sends a copy of {@code request}, with its request ID set to {@link #getNextRequestId()}. */
     public long send(RequestDecoder request) {
-        return sendRequest(Requests.checkFormat(request), request.orderId() > getHighestOrderId());
+        return send(request, Attributes.NONE);
+    }
+
+    /**
+     * Like {@link #send(RequestDecoder)}, with {@code attributes}.
+     *
+     * @throws IllegalArgumentException if {@code request} is no enter, or a member may not set one of them
+     */
+    public long send(RequestDecoder request, Attributes attributes) {
+        if (!attributes.isEmpty() && (request.action() != Action.ENTER || !attributes.isValidForOrder())) {
+            throw new IllegalArgumentException(
+                    "action " + request.action() + " cannot have the attributes" + attributes);
+        }
+        return sendRequest(Requests.checkFormat(request), attributes, request.orderId() > getHighestOrderId());
     }
 
     public long getNextRequestId() {
@@ -162,7 +201,7 @@ public final class TradingSession implements AutoCloseable {
         connection.close();
     }
 
-    private long sendRequest(RequestDecoder request, boolean isNew) {
+    private long sendRequest(RequestDecoder request, Attributes attributes, boolean isNew) {
         if (connection.isClosed()) {
             throw new IllegalStateException("the session is closed");
         }
@@ -171,7 +210,7 @@ public final class TradingSession implements AutoCloseable {
         }
         // The loop's time is old if the application has not run it lately, which matters for an order that must wait.
         long nowNs = connection.isLoggedIn() ? loop.getNowNs() : loop.refreshTime();
-        StoredRequest stored = retryQueue.add(request, isNew, nowNs);
+        StoredRequest stored = retryQueue.add(request, attributes, isNew, nowNs);
         connection.send(stored);
         return stored.getRequest().requestId();
     }

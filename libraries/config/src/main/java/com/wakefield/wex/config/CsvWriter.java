@@ -67,6 +67,10 @@ public final class CsvWriter implements AutoCloseable {
         text.append(cell).append(',');
     }
 
+    public void addOptionalText(String value) {
+        addCell(value.isEmpty() ? "" : formatText(value));
+    }
+
     public void addNumber(long value) {
         text.append(value).append(',');
     }
@@ -115,6 +119,13 @@ public final class CsvWriter implements AutoCloseable {
     /** Returns a non-empty {@code name} as a cell. An apostrophe keeps a spreadsheet from evaluating it. */
     public static String formatText(String name) {
         return CSVFormat.DEFAULT.format(FORMULA_CHARACTERS.indexOf(name.charAt(0)) < 0 ? name : "'" + name);
+    }
+
+    /** Reverses the apostrophe of {@link #formatText}. */
+    public static String removeApostrophe(String cell) {
+        boolean isEscaped =
+                cell.length() > 1 && cell.charAt(0) == '\'' && FORMULA_CHARACTERS.indexOf(cell.charAt(1)) >= 0;
+        return isEscaped ? cell.substring(1) : cell;
     }
 
     private void flushText() {

@@ -29,13 +29,19 @@ final class InvariantValidator {
             ownedCount += validateSession(session);
         }
         long openRecordCount = 0;
+        long extendedCount = 0;
         for (int handle = 1; handle <= state.orders.getHighestHandle(); handle++) {
-            openRecordCount += Order.getOpenQuantity(state.orders.getAddress(handle)) == 0 ? 0 : 1;
+            long order = state.orders.getAddress(handle);
+            if (Order.getOpenQuantity(order) != 0) {
+                openRecordCount++;
+                extendedCount += Order.hasExtension(order) ? 1 : 0;
+            }
         }
         int indexedCount = state.orderIndex.getOrderCount();
         requireEqual("the number of orders in levels", queuedCount, indexedCount);
         requireEqual("the number of orders in sessions' lists", ownedCount, indexedCount);
         requireEqual("the number of order records with open shares", openRecordCount, indexedCount);
+        requireEqual("the number of extension records", state.extensions.getCount(), extendedCount);
     }
 
     private long validateBook(OrderBook book) {

@@ -19,6 +19,7 @@ import com.wakefield.wex.protocol.codec.KillSwitchInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.MarkInputDecoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
+import com.wakefield.wex.protocol.codec.MemberNameInputDecoder;
 import com.wakefield.wex.protocol.codec.PartitionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
@@ -56,6 +57,10 @@ final class MarketControl {
             case DelistInputDecoder.TEMPLATE_ID -> onDelist(input.decode(new DelistInputDecoder()));
             case SymbolRulesInputDecoder.TEMPLATE_ID -> onSymbolRules(input.decode(new SymbolRulesInputDecoder()));
             case SessionRulesInputDecoder.TEMPLATE_ID -> onSessionRules(input.decode(new SessionRulesInputDecoder()));
+            case MemberNameInputDecoder.TEMPLATE_ID -> {
+                MemberNameInputDecoder name = input.decode(new MemberNameInputDecoder());
+                findOrAddSession(name.session()).setMemberName(name.member());
+            }
             case MarketHoursInputDecoder.TEMPLATE_ID -> onMarketHours(input.decode(new MarketHoursInputDecoder()));
             case HaltInputDecoder.TEMPLATE_ID -> onHalt(input.decode(new HaltInputDecoder()));
             case KillSwitchInputDecoder.TEMPLATE_ID -> onKillSwitch(input.decode(new KillSwitchInputDecoder()));

@@ -4,6 +4,7 @@ import com.wakefield.wex.matching.book.Book;
 import com.wakefield.wex.matching.book.BookTable;
 import com.wakefield.wex.matching.book.NativeMemory;
 import com.wakefield.wex.matching.book.Order;
+import com.wakefield.wex.matching.book.OrderExtensions;
 import com.wakefield.wex.matching.book.OrderIndex;
 import com.wakefield.wex.matching.book.OrderList;
 import com.wakefield.wex.matching.book.PriceLevels;
@@ -34,6 +35,7 @@ public final class MarketState implements AutoCloseable {
 
     final NativeMemory memory = new NativeMemory();
     public final RecordPool orders = new RecordPool(memory, Order.BYTES);
+    public final OrderExtensions extensions = new OrderExtensions(memory);
     public final BookTable bookTable = new BookTable(memory);
     public final PriceTrie trie = new PriceTrie(memory);
     public final PriceLevels levels = new PriceLevels(memory, orders, trie);
@@ -232,6 +234,14 @@ public final class MarketState implements AutoCloseable {
         OrderList.remove(orders, session.getOrderList(Order.getListingIndex(order)), Order.SESSION_LINKS_OFFSET, order);
         orderIndex.remove(bucket, handle, order);
         session.openOrderCount--;
+        freeOrder(handle, order);
+    }
+
+    /** Frees the records of an order that is in no list. */
+    public void freeOrder(int handle, long order) {
+        if (Order.hasExtension(order)) {
+            extensions.freeExtension(order);
+        }
         orders.free(handle);
     }
 

@@ -61,6 +61,9 @@ final class Matcher {
         Order.setExchangeOrderId(order, state.assignExchangeOrderId());
         Order.setOpenQuantity(order, request.quantity);
         Order.setFilledQuantity(order, 0);
+        if (request.hasAttributes) {
+            state.extensions.addExtension(order, request.getAttributes());
+        }
         Book.recordEvent(book, reports.getTimestampNs());
         reports.reportAccepted(session, book, order, price);
 
@@ -74,7 +77,7 @@ final class Matcher {
             state.levels.addOrder(Book.getSide(book, request.side), handle, order, price);
             bookEvents.publishAddition(order);
         } else {
-            orders.free(handle);
+            state.freeOrder(handle, order);
         }
     }
 

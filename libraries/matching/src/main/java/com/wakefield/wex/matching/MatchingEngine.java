@@ -2,6 +2,7 @@ package com.wakefield.wex.matching;
 
 import com.wakefield.wex.matching.book.Level;
 import com.wakefield.wex.matching.book.Order;
+import com.wakefield.wex.matching.book.OrderExtensions;
 import com.wakefield.wex.matching.book.OrderIndex;
 import com.wakefield.wex.matching.book.PriceTrie;
 import com.wakefield.wex.matching.snapshot.SnapshotCodec;
@@ -43,9 +44,12 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
         }
     }
 
-    /** The native memory of a resting order in the sparsest book, where each has its own level and trie node. */
+    /**
+     * The native memory of a resting order with attributes in the sparsest book, where each has its own level and trie
+     * node.
+     */
     public static final int MAX_BYTES_PER_ORDER =
-            Order.BYTES + OrderIndex.BYTES_PER_ORDER + Level.BYTES + PriceTrie.NODE_BYTES;
+            Order.BYTES + OrderExtensions.BYTES + OrderIndex.BYTES_PER_ORDER + Level.BYTES + PriceTrie.NODE_BYTES;
 
     private static final Session UNKNOWN_SESSION = new Session(0);
 
@@ -158,6 +162,11 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
     /** Returns the journaled rules of {@code session}, or null. */
     public @Nullable SessionRules findSessionRules(int session) {
         return getSessionOrDefault(session).rules;
+    }
+
+    /** Returns whether the journal has the name of the member of {@code session}, which fills then carry. */
+    public boolean hasMemberName(int session) {
+        return !getSessionOrDefault(session).getMemberName().isEmpty();
     }
 
     /** Returns the sessions that have journaled rules, in ascending order. */

@@ -2,15 +2,20 @@ package com.wakefield.wex.matching;
 
 import com.wakefield.wex.matching.book.Book;
 import com.wakefield.wex.matching.book.Order;
+import com.wakefield.wex.matching.book.OrderExtensions;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ReportBatch;
 import com.wakefield.wex.protocol.ReportListener;
+import com.wakefield.wex.protocol.Reports;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Liquidity;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
+import org.agrona.DirectBuffer;
 import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers and encodes reports, and passes them to the listener in batches.
@@ -24,11 +29,12 @@ import org.agrona.UnsafeApi;
 public final class ReportWriter {
 
     private static final long ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(byte[].class);
+    private static final int FRAME_HEADER = Frame.encodeHeader(ReportEncoder.TEMPLATE_ID, Reports.MIN_FRAME_LENGTH);
 
     private final ReportBatch batch = new ReportBatch();
     private final byte[] frames = batch.getFrames();
     private final ReportListener listener;
-    private int reportCount;
+    private int length;
     private int partition;
     private long timestampNs;
     private long requestId;
@@ -58,9 +64,9 @@ public final class ReportWriter {
 
     /** Passes the encoded reports to the listener. */
     void flush() {
-        batch.setSize(reportCount);
+        batch.setLength(length);
         listener.onBatch(batch);
-        reportCount = 0;
+        length = 0;
     }
 
     void reportAccepted(Session session, long book, long order, int price) {
@@ -80,11 +86,19 @@ public final class ReportWriter {
     }
 
     void reportFilled(
-            Session session, long book, long order, int quantity, int price, long matchId, Liquidity liquidity) {
+            Session session,
+            long book,
+            long order,
+            int quantity,
+            int price,
+            long matchId,
+            Liquidity liquidity,
+            Session contraSession) {
         long block = startReport(ReportType.FILLED, session);
         encodeEvent(block, book, order, quantity, price);
         putLong(block + ReportEncoder.matchIdEncodingOffset(), matchId);
         putByte(block + ReportEncoder.liquidityEncodingOffset(), liquidity.value());
+        appendAttributes(block, contraSession.contraAttribute, ARRAY_OFFSET, contraSession.contraAttributeLength);
     }
 
     void reportMassCanceled(Session session, MassCancel massCancel) {
@@ -113,15 +127,23 @@ public final class ReportWriter {
                 block, request.symbol, request.orderId, request.firstOrderId, side, request.quantity, request.price);
         encodeOutcome(block, 0, 0, 0);
         putByte(block + ReportEncoder.reasonEncodingOffset(), reason.value());
+        if (request.hasAttributes) {
+            Attributes attributes = request.getAttributes();
+            DirectBuffer source = attributes.getBuffer();
+            appendAttributes(
+                    block, source.byteArray(), source.addressOffset() + attributes.getOffset(), attributes.getLength());
+        }
     }
 
     /** Encodes the fields of every report, clears those that few use, and returns the block's offset in the array. */
     private long startReport(ReportType type, Session session) {
-        if (reportCount == ReportBatch.CAPACITY) {
+        if (length > ReportBatch.MAX_FRAME_OFFSET) {
             flush();
         }
 
-        long block = ARRAY_OFFSET + getBlockOffset(reportCount++);
+        long block = ARRAY_OFFSET + length + Frame.HEADER_LENGTH;
+        length += Reports.MIN_FRAME_LENGTH;
+        putInt(block - Frame.HEADER_LENGTH, FRAME_HEADER);
         putByte(block + ReportEncoder.reportTypeEncodingOffset(), type.value());
         putByte(block + ReportEncoder.reasonEncodingOffset(), 0);
         putByte(block + ReportEncoder.liquidityEncodingOffset(), 0);
@@ -137,8 +159,14 @@ public final class ReportWriter {
         return block;
     }
 
-    private static int getBlockOffset(int reportIndex) {
-        return reportIndex * ReportBatch.FRAME_LENGTH + Frame.HEADER_LENGTH;
+    /** Lengthens the newest report. {@code array} is null for native memory. It is read in whole words. */
+    private void appendAttributes(long block, byte @Nullable [] array, long address, int attributesLength) {
+        for (int offset = 0; offset < attributesLength; offset += Long.BYTES) {
+            putLong(ARRAY_OFFSET + length + offset, UnsafeApi.getLong(array, address + offset));
+        }
+        length += attributesLength;
+        long header = block - Frame.HEADER_LENGTH;
+        putInt(header, UnsafeApi.getInt(frames, header) + attributesLength);
     }
 
     private void encodeEvent(long block, long book, long order, int quantity, int price) {
@@ -152,6 +180,13 @@ public final class ReportWriter {
                 price);
         encodeOutcome(
                 block, Book.getSymbolSequence(book), Order.getExchangeOrderId(order), Order.getOpenQuantity(order));
+        if (Order.hasExtension(order)) {
+            appendAttributes(
+                    block,
+                    null,
+                    OrderExtensions.getAttributesAddress(order),
+                    OrderExtensions.getAttributesLength(order));
+        }
     }
 
     private void encodeOrder(

@@ -1,10 +1,15 @@
 package com.wakefield.wex.matching;
 
+import static java.util.Objects.requireNonNull;
+
 import com.wakefield.wex.matching.book.BookSide;
 import com.wakefield.wex.matching.book.BookTable;
 import com.wakefield.wex.matching.book.OrderIndex;
 import com.wakefield.wex.matching.book.PriceTrie;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.Requests;
+import com.wakefield.wex.protocol.attribute.AttributeDecoder;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.BooleanType;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
@@ -13,6 +18,8 @@ import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
 import org.agrona.UnsafeApi;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An {@code OrderInput} decoded into fields, which are cheaper than the flyweight to read repeatedly. The enumerations
@@ -49,11 +56,22 @@ public final class Request {
     short timeInForce;
     short flags;
 
+    boolean hasAttributes;
+
     /** The listing index of {@link #symbol}, which the queue looks up. */
     public int listingIndex;
 
     /** The {@link OrderIndex} bucket of {@link #getIndexedOrderId}, which the queue looks up. */
     public long bucket;
+
+    /** Created for the first order with attributes, so that the requests of a queue stay adjacent in memory without. */
+    private @Nullable UnsafeBuffer attributesBuffer;
+
+    private @Nullable AttributeDecoder attributes;
+
+    Attributes getAttributes() {
+        return hasAttributes ? requireNonNull(attributes) : Attributes.NONE;
+    }
 
     public boolean isListed() {
         return listingIndex != BookTable.NOT_LISTED;
@@ -78,12 +96,10 @@ public final class Request {
         return orderType == LIMIT ? BookSide.toKey(oppositeSide, price) : PriceTrie.MAX_KEY;
     }
 
-    /**
-     * Decodes the frame at {@code frameAddress} of {@code array}, which is null for native memory. The caller checks
-     * the bounds.
-     */
-    void decode(byte[] array, long frameAddress) {
-        long block = frameAddress + Frame.HEADER_LENGTH;
+    /** Decodes the frame that starts {@code frame}, which is from {@link Requests#allocateInput}. */
+    void decode(UnsafeBuffer frame) {
+        byte[] array = frame.byteArray();
+        long block = frame.addressOffset() + Frame.HEADER_LENGTH;
         session = UnsafeApi.getInt(array, block + OrderInputDecoder.sessionEncodingOffset());
         loginNumber = UnsafeApi.getInt(array, block + OrderInputDecoder.loginNumberEncodingOffset());
         queuedUs = UnsafeApi.getChar(array, block + OrderInputDecoder.queuedUsEncodingOffset());
@@ -106,6 +122,21 @@ public final class Request {
         orderType = getUnsignedByte(array, request + RequestDecoder.orderTypeEncodingOffset());
         timeInForce = getUnsignedByte(array, request + RequestDecoder.timeInForceEncodingOffset());
         flags = getUnsignedByte(array, request + RequestDecoder.flagsEncodingOffset());
+
+        int attributesLength = Frame.readLength(frame, 0) - Requests.INPUT_FRAME_LENGTH;
+        hasAttributes = attributesLength != 0;
+        if (hasAttributes) {
+            copyAttributes(frame, attributesLength);
+        }
+    }
+
+    private void copyAttributes(UnsafeBuffer frame, int length) {
+        if (attributesBuffer == null || attributes == null) {
+            attributesBuffer = new UnsafeBuffer(new byte[Attributes.MAX_ORDER_LENGTH]);
+            attributes = new AttributeDecoder();
+        }
+        attributesBuffer.putBytes(0, frame, Requests.INPUT_FRAME_LENGTH, length);
+        attributes.wrap(attributesBuffer, 0, length);
     }
 
     private static short getUnsignedByte(byte[] array, long offset) {

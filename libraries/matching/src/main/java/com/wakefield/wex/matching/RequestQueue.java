@@ -3,13 +3,15 @@ package com.wakefield.wex.matching;
 import com.wakefield.wex.matching.prefetch.RequestPrefetcher;
 import com.wakefield.wex.matching.sweep.SweepMeter;
 import com.wakefield.wex.protocol.Frame;
-import com.wakefield.wex.protocol.OrderUnpacker;
 import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.attribute.AttributeDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.packing.OrderUnpacker;
 import java.util.Arrays;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -20,7 +22,9 @@ public final class RequestQueue {
 
     private final Request[] requests = new Request[CAPACITY];
     private final OrderInputDecoder orderInput = new OrderInputDecoder();
-    private final UnsafeBuffer paddedInput = Frame.allocate(new OrderInputEncoder());
+    private final OrderInputEncoder paddedEncoder = new OrderInputEncoder();
+    private final UnsafeBuffer paddedInput = Requests.allocateInput(paddedEncoder);
+    private final AttributeDecoder attributes = new AttributeDecoder();
     private final OrderUnpacker unpacker = new OrderUnpacker();
     private final MarketState state;
     private final Matcher matcher;
@@ -47,10 +51,14 @@ public final class RequestQueue {
 
     /** Adds an {@code OrderInput} of any version. The fields that it lacks are 0. */
     void add(Frame input) {
-        int blockLength = input.getPayloadOffset(orderInput) - input.getOffset() - Frame.HEADER_LENGTH;
+        int blockLength = input.decode(orderInput).limit() - orderInput.offset();
+        if (!attributes.wrap(orderInput).isValidForOrder()) {
+            throw new ProtocolException("OrderInput of session " + orderInput.session() + " has invalid attributes");
+        }
         paddedInput.setMemory(
                 Frame.HEADER_LENGTH + blockLength, OrderInputDecoder.BLOCK_LENGTH - blockLength, (byte) 0);
         paddedInput.putBytes(0, input.getBuffer(), input.getOffset(), Frame.HEADER_LENGTH + blockLength);
+        attributes.setAsPayload(paddedEncoder);
         addRequest(paddedInput);
     }
 
@@ -77,7 +85,7 @@ public final class RequestQueue {
             state.orderIndex.reserveCapacity(state.orderIndex.getOrderCount() + CAPACITY);
         }
         Request request = requests[requestCount++];
-        request.decode(frame.byteArray(), frame.addressOffset());
+        request.decode(frame);
         // These lookups overlap with decoding. In applyRequest, their latency would follow a mispredicted branch.
         request.listingIndex = state.bookTable.findListingIndex(request.symbol);
         request.bucket = state.orderIndex.getBucket(request.session, request.getIndexedOrderId());

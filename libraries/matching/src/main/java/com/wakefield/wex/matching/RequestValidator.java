@@ -3,6 +3,7 @@ package com.wakefield.wex.matching;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.attribute.ShortSale;
 import com.wakefield.wex.protocol.codec.Reason;
 
 /** Checks the fields of a request. Each method returns the reason to reject it, or {@link Reason#NONE}. */
@@ -10,7 +11,7 @@ final class RequestValidator {
     private RequestValidator() {}
 
     static Reason validateEnter(Request request) {
-        if (!isValidSide(request.side)) {
+        if (!isValidSide(request.side) || (request.hasAttributes && isShortBuy(request))) {
             return Reason.INVALID_SIDE;
         }
         boolean isPostOnly = OrderFlags.isPostOnly(request.flags);
@@ -34,6 +35,10 @@ final class RequestValidator {
 
     static boolean isValidSide(short side) {
         return side >= Request.BUY && side <= Request.SELL;
+    }
+
+    private static boolean isShortBuy(Request request) {
+        return request.side == Request.BUY && request.getAttributes().getShortSale() != ShortSale.NONE;
     }
 
     private static Reason validateTerms(int quantity, boolean isValidPrice) {

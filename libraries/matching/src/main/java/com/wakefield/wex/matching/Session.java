@@ -6,9 +6,13 @@ import com.wakefield.wex.matching.book.RecordPool;
 import com.wakefield.wex.matching.sweep.SweepDebt;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.SessionRules;
+import com.wakefield.wex.protocol.attribute.Attribute;
+import com.wakefield.wex.protocol.attribute.Attributes;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +49,13 @@ public final class Session {
     public final MassCancelQueue massCancels = new MassCancelQueue();
     public final SweepDebt sweepDebt = new SweepDebt(1);
 
+    /** The attribute that names this session's member in a contra order's fill, padded to whole words. */
+    byte[] contraAttribute = {};
+
+    int contraAttributeLength;
+
+    private String memberName = "";
+
     /** Address of an array of {@link OrderList} headers, by listing index. Each list ascends by first order ID. */
     private long orderLists;
 
@@ -53,6 +64,18 @@ public final class Session {
     public Session(int id) {
         this.id = id;
         this.memberId = -id;
+    }
+
+    /** Returns an empty string until the journal has the name. */
+    public String getMemberName() {
+        return memberName;
+    }
+
+    public void setMemberName(String name) {
+        Attributes attribute = Attributes.NONE.with(Attribute.CONTRA_MEMBER, name);
+        memberName = name;
+        contraAttributeLength = attribute.getLength();
+        contraAttribute = Arrays.copyOf(attribute.toByteArray(), BitUtil.align(contraAttributeLength, Long.BYTES));
     }
 
     boolean isCurrentLogin(int number) {

@@ -37,8 +37,8 @@ final class TradeExecutor {
         state.books.get(Order.getListingIndex(resting)).recordTrade(price, quantity);
         Book.recordEvent(book, reports.getTimestampNs());
 
-        reports.reportFilled(restingSession, book, resting, quantity, price, matchId, Liquidity.ADDED);
-        reports.reportFilled(session, book, incoming, quantity, price, matchId, Liquidity.REMOVED);
+        reports.reportFilled(restingSession, book, resting, quantity, price, matchId, Liquidity.ADDED, session);
+        reports.reportFilled(session, book, incoming, quantity, price, matchId, Liquidity.REMOVED, restingSession);
         bookEvents.publishExecution(resting, quantity, matchId);
         state.releaseIfClosed(restingSession, state.orderIndex.getBucket(resting), restingHandle, resting);
     }

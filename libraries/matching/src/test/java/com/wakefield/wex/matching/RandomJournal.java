@@ -7,8 +7,13 @@ import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.attribute.Attribute;
+import com.wakefield.wex.protocol.attribute.Attributes;
+import com.wakefield.wex.protocol.attribute.Capacity;
+import com.wakefield.wex.protocol.attribute.ShortSale;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.LinkProgressInputEncoder;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
@@ -47,6 +52,8 @@ final class RandomJournal {
     };
 
     private final SplittableRandom random;
+    private final SplittableRandom attributeRandom;
+    private final int attributeInterval;
     private final InputWriter inputs;
     private final int sessionCount;
     private final int symbolCount;
@@ -75,6 +82,8 @@ final class RandomJournal {
         crossingInterval = chooseValue(2, 30);
         orderIdStride = 1L << chooseValue(0, 4, 32, 46);
         maxOpenOrdersPerSession = chooseValue(LOW_OPEN_ORDER_LIMIT, 1_000_000, 1_000_000);
+        attributeRandom = new SplittableRandom(31L * middlePrice + priceRange + orderIdStride + symbolCount);
+        attributeInterval = 1 + attributeRandom.nextInt(10);
         inputs.startDay(
                 chooseValue(MarketRules.MIN_VERSION, 2, MarketRules.VERSION, MarketRules.VERSION),
                 maxOpenOrdersPerSession);
@@ -115,7 +124,7 @@ final class RandomJournal {
         } else if (occursOnceIn(100)) {
             inputs.send(new LinkProgressInputEncoder(), input -> input.linkId(random.nextLong()));
         } else {
-            inputs.send(new OrderInputEncoder(), input -> encodeOrderInput(input, chooseAction()));
+            writeOrderInput(chooseAction());
         }
     }
 
@@ -132,11 +141,34 @@ final class RandomJournal {
     private void writeLargeMassCancels() {
         int orderCount = random.nextInt(5, 15) * MarketRules.MASS_CANCEL_STEP_SIZE;
         for (int count = 0; count < orderCount; count++) {
-            inputs.send(new OrderInputEncoder(), input -> encodeOrderInput(input, Action.ENTER));
+            writeOrderInput(Action.ENTER);
         }
         for (int remaining = random.nextInt(1, 6); remaining > 0; remaining--) {
-            inputs.send(new OrderInputEncoder(), input -> encodeOrderInput(input, Action.MASS_CANCEL));
+            writeOrderInput(Action.MASS_CANCEL);
         }
+    }
+
+    private void writeOrderInput(Action action) {
+        OrderInputEncoder input = new OrderInputEncoder();
+        DirectBuffer frame = Requests.allocateInput(input);
+        encodeOrderInput(input, action);
+        if (action == Action.ENTER && attributeRandom.nextInt(attributeInterval) == 0) {
+            drawAttributes().setAsPayload(input);
+        }
+        inputs.send(frame);
+    }
+
+    private Attributes drawAttributes() {
+        return Attributes.NONE
+                .withShortSale(ShortSale.values()[attributeRandom.nextInt(4) == 0 ? attributeRandom.nextInt(3) : 0])
+                .withCapacity(Capacity.values()[attributeRandom.nextInt(Capacity.values().length)])
+                .withAccount(drawText(Attribute.ACCOUNT))
+                .withTag(drawText(Attribute.TAG));
+    }
+
+    private String drawText(Attribute attribute) {
+        return Character.toString(attributeRandom.nextInt('a', 'c'))
+                .repeat(attributeRandom.nextInt(attribute.getMaxLength() + 1));
     }
 
     private PartitionRules drawPartitionRules() {
@@ -181,6 +213,9 @@ final class RandomJournal {
         int loginNumber = Math.max(1, loginNumbers.getOrDefault(session, 0) + random.nextInt(-1, 3));
         if (!loginNumbers.containsKey(session) && !(hasProtections && occursOnceIn(2))) {
             inputs.send(ControlInputs.encodeSessionRules(session, SessionRules.createUnlimited(100 + session)));
+        }
+        if (attributeRandom.nextBoolean()) {
+            inputs.send(ControlInputs.encodeMemberName(session, drawText(Attribute.CONTRA_MEMBER)));
         }
         loginNumbers.merge(session, loginNumber, Math::max);
         long highestSentOrderId = occursOnceIn(2) ? 0 : orderId + random.nextInt(-2, 10) * orderIdStride;

@@ -2,12 +2,14 @@ package com.wakefield.wex.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.wakefield.wex.protocol.attribute.Attribute;
 import com.wakefield.wex.protocol.codec.AuditInputEncoder;
 import com.wakefield.wex.protocol.codec.DelistInputEncoder;
 import com.wakefield.wex.protocol.codec.DisconnectInputEncoder;
 import com.wakefield.wex.protocol.codec.HaltInputEncoder;
 import com.wakefield.wex.protocol.codec.KillSwitchInputEncoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputEncoder;
+import com.wakefield.wex.protocol.codec.MemberNameInputEncoder;
 import com.wakefield.wex.protocol.codec.PartitionRulesInputEncoder;
 import com.wakefield.wex.protocol.codec.RecoveryInputEncoder;
 import com.wakefield.wex.protocol.codec.ReferencePriceInputEncoder;
@@ -54,6 +56,12 @@ public final class ControlInputs {
                         .maxOrderQuantity(rules.maxOrderQuantity())
                         .maxOrderNotional(rules.maxOrderNotional())
                         .selfTradePrevention(rules.selfTradePrevention()));
+    }
+
+    public static DirectBuffer encodeMemberName(int session, String member) {
+        return encodeInput(
+                new MemberNameInputEncoder(),
+                input -> input.session(session).member(Attribute.CONTRA_MEMBER.sanitize(member)));
     }
 
     public static DirectBuffer encodeMarketHours(boolean open) {

@@ -50,6 +50,15 @@ public final class Frame {
         return allocate(encoder, new byte[0]);
     }
 
+    /**
+     * Like {@link #allocate(MessageEncoderFlyweight)}, with room for {@code maxPayloadLength} bytes after the frame.
+     */
+    public static UnsafeBuffer allocateWithRoom(MessageEncoderFlyweight encoder, int maxPayloadLength) {
+        UnsafeBuffer buffer = new UnsafeBuffer(new byte[HEADER_LENGTH + encoder.sbeBlockLength() + maxPayloadLength]);
+        encode(encoder, buffer, 0, 0);
+        return buffer;
+    }
+
     /** Like {@link #allocate(MessageEncoderFlyweight)}, with a copy of {@code payload} after the block. */
     public static UnsafeBuffer allocate(MessageEncoderFlyweight encoder, byte[] payload) {
         int payloadOffset = HEADER_LENGTH + encoder.sbeBlockLength();
@@ -67,6 +76,16 @@ public final class Frame {
         int length = HEADER_LENGTH + BlockLengths.getLengths(encoder)[version];
         putHeader(buffer, 0, encoder.sbeTemplateId(), length);
         return new UnsafeBuffer(Arrays.copyOf(buffer.byteArray(), length));
+    }
+
+    /** Returns the length of the frame whose header is at {@code offset}. */
+    public static int readLength(DirectBuffer buffer, int offset) {
+        return buffer.getInt(offset, ByteOrder.LITTLE_ENDIAN) & LENGTH_MASK;
+    }
+
+    /** Returns a frame header as a little-endian integer. Adding to it lengthens the frame. */
+    public static int encodeHeader(int type, int length) {
+        return (type << LENGTH_BITS) | length;
     }
 
     /** Sets the version of the connection or journal entry whose frames this view wraps from now on. */
@@ -141,7 +160,7 @@ public final class Frame {
     }
 
     private static void putHeader(MutableDirectBuffer buffer, int offset, int type, int length) {
-        buffer.putInt(offset, (type << LENGTH_BITS) | length, ByteOrder.LITTLE_ENDIAN);
+        buffer.putInt(offset, encodeHeader(type, length), ByteOrder.LITTLE_ENDIAN);
     }
 
     private boolean hasCurrentBlock(MessageDecoderFlyweight decoder) {

@@ -3,6 +3,7 @@ package com.wakefield.wex.protocol;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.wakefield.wex.protocol.codec.PackedOrdersInputDecoder;
+import com.wakefield.wex.protocol.packing.OrderUnpacker;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;

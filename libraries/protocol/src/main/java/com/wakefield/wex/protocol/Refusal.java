@@ -1,18 +1,27 @@
 package com.wakefield.wex.protocol;
 
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.Side;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Encodes the unsequenced report that answers a request which was not sent to a partition. */
 public final class Refusal {
     private final ReportEncoder encoder = new ReportEncoder();
-    private final Frame frame = new Frame().wrap(Frame.allocate(encoder), 0);
+    private final UnsafeBuffer buffer = Reports.allocateFrame(encoder);
+    private final Frame frame = new Frame();
 
     /** Returns the frame of the report, which is valid until the next call. */
-    public Frame encode(RequestDecoder request, int session, int partition, ReportType reportType, Reason reason) {
+    public Frame encode(
+            RequestDecoder request,
+            Attributes attributes,
+            int session,
+            int partition,
+            ReportType reportType,
+            Reason reason) {
         Side side = request.side();
         encoder.reportType(reportType)
                 .reason(reason)
@@ -25,6 +34,7 @@ public final class Refusal {
                 .symbol(request.symbol())
                 .quantity(request.quantity())
                 .price(request.price());
-        return frame;
+        attributes.setAsPayload(encoder);
+        return frame.wrap(buffer, 0);
     }
 }

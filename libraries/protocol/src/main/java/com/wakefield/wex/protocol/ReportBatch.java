@@ -1,25 +1,21 @@
 package com.wakefield.wex.protocol;
 
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
 import com.wakefield.wex.protocol.codec.ReportDecoder;
-import com.wakefield.wex.protocol.codec.ReportEncoder;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** A reusable array of consecutive report frames, whose headers are already encoded. */
+/** A reusable array of consecutive report frames. A report is named by the offset of its frame; the first is at 0. */
 public final class ReportBatch {
-    public static final int CAPACITY = 64;
-    public static final int FRAME_LENGTH = Frame.HEADER_LENGTH + ReportEncoder.BLOCK_LENGTH;
+    /** A batch of at most this length has room for any report. It holds 64 without attributes. */
+    public static final int MAX_FRAME_OFFSET = 63 * Reports.MIN_FRAME_LENGTH;
 
-    private final byte[] frames = new byte[CAPACITY * FRAME_LENGTH];
-    private final ReportDecoder[] decoders = new ReportDecoder[CAPACITY];
-    private int size;
+    /** A writer may store whole words, and so up to seven bytes after the last frame. */
+    private final byte[] frames = new byte[MAX_FRAME_OFFSET + Reports.MAX_FRAME_LENGTH + Long.BYTES];
 
-    public ReportBatch() {
-        UnsafeBuffer buffer = new UnsafeBuffer(frames);
-        for (int index = 0; index < CAPACITY; index++) {
-            Frame.encode(new ReportEncoder(), buffer, index * FRAME_LENGTH, 0);
-            decoders[index] = new Frame().wrap(buffer, index * FRAME_LENGTH).decode(new ReportDecoder());
-        }
-    }
+    private final UnsafeBuffer buffer = new UnsafeBuffer(frames);
+    private final ReportDecoder decoder = new ReportDecoder();
+    private int length;
 
     /** Returns the array itself. The first {@link #getLength} bytes are the frames. */
     public byte[] getFrames() {
@@ -27,18 +23,23 @@ public final class ReportBatch {
     }
 
     public int getLength() {
-        return size * FRAME_LENGTH;
+        return length;
     }
 
-    public int size() {
-        return size;
+    public void setLength(int length) {
+        this.length = length;
     }
 
-    public void setSize(int size) {
-        this.size = size;
+    public int getNextOffset(int offset) {
+        return offset + Frame.readLength(buffer, offset);
     }
 
-    public ReportDecoder getReport(int index) {
-        return decoders[index];
+    public int getSession(int offset) {
+        return buffer.getInt(offset + Frame.HEADER_LENGTH + ReportDecoder.sessionEncodingOffset(), LITTLE_ENDIAN);
+    }
+
+    /** Returns a view that is valid until the next call. */
+    public ReportDecoder getReport(int offset) {
+        return decoder.wrap(buffer, offset + Frame.HEADER_LENGTH, ReportDecoder.BLOCK_LENGTH, ProtocolVersion.CURRENT);
     }
 }

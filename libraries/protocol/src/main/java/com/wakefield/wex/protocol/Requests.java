@@ -1,14 +1,18 @@
 package com.wakefield.wex.protocol;
 
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.RequestEncoder;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Properties of an order message that gateways and replicas both need. */
 public final class Requests {
-    /** The length of an {@code OrderInput} frame. */
+    /** The length of an {@code OrderInput} frame without attributes. */
     public static final int INPUT_FRAME_LENGTH = Frame.HEADER_LENGTH + OrderInputEncoder.BLOCK_LENGTH;
+
+    public static final int MAX_INPUT_FRAME_LENGTH = INPUT_FRAME_LENGTH + Attributes.MAX_ORDER_LENGTH;
 
     private static final long NANOS_PER_MICRO = 1_000;
 
@@ -43,6 +47,11 @@ public final class Requests {
     /** Returns {@code queuedNs} in whole microseconds, saturated to fit the field of an input. */
     public static int toQueuedUs(long queuedNs) {
         return (int) Math.max(0, Math.min(queuedNs / NANOS_PER_MICRO, OrderInputEncoder.queuedUsMaxValue()));
+    }
+
+    /** Returns a buffer with room for any {@code OrderInput}, and wraps {@code encoder} around a zeroed one. */
+    public static UnsafeBuffer allocateInput(OrderInputEncoder encoder) {
+        return Frame.allocateWithRoom(encoder, Attributes.MAX_ORDER_LENGTH);
     }
 
     /** Copies all fields of {@code source} to {@code destination}. */

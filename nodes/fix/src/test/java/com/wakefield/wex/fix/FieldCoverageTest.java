@@ -20,6 +20,7 @@ import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,7 +41,8 @@ class FieldCoverageTest {
     /** The standard values of an order's implemented fields that are accepted. Each other one must be refused. */
     private static final List<String> ACCEPTED_ORDER_VALUES = List.of(
             "18=6", "22=8", "40=1", "40=2", "54=1", "54=2", "54=5", "54=6", "59=0", "59=3", "59=4", "63=0", "81=0",
-            "114=N", "121=N", "167=CS", "423=2", "460=5", "775=0", "854=0");
+            "114=N", "121=N", "167=CS", "423=2", "460=5", "528=A", "528=G", "528=I", "528=P", "528=R", "528=W", "775=0",
+            "854=0");
 
     /** Every message has these, or its other fields depend on them. SessionProtocolTest covers them. */
     private static final Set<Integer> SESSION_TAGS = Set.of(8, 9, 10, 34, 35, 43, 49, 52, 56, 97, 122);
@@ -84,7 +86,7 @@ class FieldCoverageTest {
             }
         }
 
-        assertThat(acceptedValues.remove("38=5") && acceptedValues.remove("44=5"))
+        assertThat(Stream.of("38=5", "44=5", "1=5", "526=5").allMatch(acceptedValues::remove))
                 .isTrue();
         assertThat(acceptedValues).containsExactlyInAnyOrderElementsOf(ACCEPTED_ORDER_VALUES);
     }
@@ -96,8 +98,8 @@ class FieldCoverageTest {
             if (isOrderAccepted("G", "41=target|55=ACME|54=1|38=100|40=2|44=10", sample, "150=5")
                     && IMPLEMENTED_TAGS.contains(sample.tag())) {
                 assertThat(sample.text())
-                        .matches(text -> ACCEPTED_ORDER_VALUES.contains(text) || text.matches("(38|44)=5"))
-                        .doesNotMatch("18=.*|40=1|54=[^1]|59=[^0]");
+                        .matches(text -> ACCEPTED_ORDER_VALUES.contains(text) || text.matches("(38|44|526)=5"))
+                        .doesNotMatch("(1|18|528)=.*|40=1|54=[^1]|59=[^0]");
             }
         }
     }

@@ -201,7 +201,7 @@ class SideMassCancelTest {
 
         member.send("35=q|11=A|530=7|54=5");
 
-        member.expectMessage("150=4|54=2");
+        member.expectMessage("150=4|54=5");
         member.expectMessage("150=4|54=2");
         member.expectMessage("35=r|533=2");
     }

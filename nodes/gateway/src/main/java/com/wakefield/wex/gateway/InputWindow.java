@@ -3,6 +3,7 @@ package com.wakefield.wex.gateway;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.wakefield.wex.gateway.forwarding.InputSlots;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Requests;
@@ -16,7 +17,6 @@ import com.wakefield.wex.transport.QueueDelayController;
 import com.wakefield.wex.transport.SlotQueue;
 import com.wakefield.wex.transport.StageLatencies.Stage;
 import java.util.Arrays;
-import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
@@ -29,7 +29,7 @@ import org.agrona.MutableDirectBuffer;
  * the free part in flight, so the sessions that send most leave room for the others.
  */
 final class InputWindow {
-    private static final int ARRIVAL_OFFSET = BitUtil.align(Requests.INPUT_FRAME_LENGTH, Long.BYTES);
+    private static final int ARRIVAL_OFFSET = InputSlots.FRAME_AREA_LENGTH;
     private static final int SESSION_OFFSET = ARRIVAL_OFFSET + Long.BYTES;
     private static final int COST_OFFSET = SESSION_OFFSET + Integer.BYTES;
     private static final int SLOT_LENGTH = COST_OFFSET + Integer.BYTES;
@@ -56,6 +56,7 @@ final class InputWindow {
     private final EventLoop loop;
     private final QueueDelayController delayController;
     private final SlotQueue inputs = new SlotQueue(SLOT_LENGTH, MIN_WINDOW_SIZE, 1);
+    private final InputSlots frames = new InputSlots(inputs);
     private final Frame frame = new Frame();
     private final OrderInputEncoder orderEncoder = new OrderInputEncoder();
     private final InputTimeEncoder timeEncoder = new InputTimeEncoder();
@@ -94,9 +95,8 @@ final class InputWindow {
      */
     long send(ReplicaLink primary, int session, DirectBuffer input, int offset, int cost, long arrivalNs) {
         delayController.onSend(inputs.getTailSequence(), loop.getNowNs());
-        int slotOffset = inputs.addSlot();
+        int slotOffset = frames.addFrame(input, offset);
         MutableDirectBuffer buffer = inputs.getBuffer();
-        buffer.putBytes(slotOffset, input, offset, frame.wrap(input, offset).getLength());
         buffer.putLong(slotOffset + ARRIVAL_OFFSET, arrivalNs);
         buffer.putInt(slotOffset + SESSION_OFFSET, session);
         buffer.putInt(slotOffset + COST_OFFSET, cost);
@@ -144,7 +144,7 @@ final class InputWindow {
             int cost = inputs.getBuffer().getInt(inputs.getHeadOffset() + COST_OFFSET);
             costsBySession[inputs.getBuffer().getInt(inputs.getHeadOffset() + SESSION_OFFSET)] -= cost;
             totalCost -= cost;
-            inputs.removeSlots(1);
+            frames.removeHead();
         }
         long latencyNs = delayController.onAcknowledge(linkSequence, loop.getNowNs());
         if (latencyNs >= 0) {
@@ -182,11 +182,11 @@ final class InputWindow {
     }
 
     private void appendInput(ReplicaLink primary, int slotOffset) {
-        MutableDirectBuffer buffer = inputs.getBuffer();
-        long queuedNs = batchStartNs - buffer.getLong(slotOffset + ARRIVAL_OFFSET);
-        Frame input = frame.wrap(buffer, slotOffset);
+        long queuedNs = batchStartNs - inputs.getBuffer().getLong(slotOffset + ARRIVAL_OFFSET);
+        MutableDirectBuffer buffer = frames.getFrameBuffer(slotOffset);
+        Frame input = frame.wrap(buffer, frames.getFrameOffset(slotOffset));
         if (input.getType() == OrderInputEncoder.TEMPLATE_ID) {
-            orderEncoder.wrap(buffer, slotOffset + Frame.HEADER_LENGTH).queuedUs(Requests.toQueuedUs(queuedNs));
+            orderEncoder.wrap(buffer, input.getOffset() + Frame.HEADER_LENGTH).queuedUs(Requests.toQueuedUs(queuedNs));
         }
         primary.getConnection().appendFrames(input.getBuffer(), input.getOffset(), input.getLength());
     }

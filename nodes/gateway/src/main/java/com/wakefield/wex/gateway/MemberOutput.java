@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.wakefield.wex.gateway.RequestMeter.LoginMeter;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Refusal;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
@@ -65,8 +66,8 @@ final class MemberOutput implements ReportSink {
     }
 
     /** Answers a request that was not sent to a partition. */
-    void refuse(RequestDecoder request, int partition, ReportType reportType, Reason reason) {
-        send(refusal.encode(request, session, partition, reportType, reason));
+    void refuse(RequestDecoder request, Attributes attributes, int partition, ReportType reportType, Reason reason) {
+        send(refusal.encode(request, attributes, session, partition, reportType, reason));
         if (!hasCapacity()) {
             updateReadInterest();
         }

@@ -1,12 +1,12 @@
 package com.wakefield.wex.gateway;
 
+import com.wakefield.wex.gateway.forwarding.InputSlots;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.transport.SlotQueue;
 import java.util.function.Predicate;
-import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 
 /**
@@ -14,7 +14,7 @@ import org.agrona.DirectBuffer;
  * long. Cancels never do: they move to a second queue that precedes the first, so that expiry only looks at a head.
  */
 final class PendingInputQueue {
-    private static final int ARRIVAL_OFFSET = BitUtil.align(Requests.INPUT_FRAME_LENGTH, Long.BYTES);
+    private static final int ARRIVAL_OFFSET = InputSlots.FRAME_AREA_LENGTH;
     static final int SLOT_LENGTH = ARRIVAL_OFFSET + Long.BYTES;
 
     /** Receives an input, which is valid during the call. */
@@ -24,6 +24,7 @@ final class PendingInputQueue {
 
     private final ChunkedSlotQueue overdueCancels = new ChunkedSlotQueue(SLOT_LENGTH);
     private final SlotQueue recentInputs = new SlotQueue(SLOT_LENGTH, 1, 0);
+    private final InputSlots recentFrames = new InputSlots(recentInputs);
     private final Frame frame = new Frame();
     private final OrderInputDecoder decoder = new OrderInputDecoder();
 
@@ -36,45 +37,43 @@ final class PendingInputQueue {
     }
 
     void trimCapacity() {
-        recentInputs.trimCapacity();
+        recentFrames.trimCapacity();
     }
 
     void clear() {
         overdueCancels.clear();
-        recentInputs.removeSlots(recentInputs.size());
+        recentFrames.clear();
     }
 
     void add(OrderInputDecoder input, long arrivalNs) {
-        int offset = recentInputs.addSlot();
-        recentInputs
-                .getBuffer()
-                .putBytes(offset, input.buffer(), input.offset() - Frame.HEADER_LENGTH, Requests.INPUT_FRAME_LENGTH);
+        int offset = recentFrames.addFrame(input.buffer(), input.offset() - Frame.HEADER_LENGTH);
         recentInputs.getBuffer().putLong(offset + ARRIVAL_OFFSET, arrivalNs);
     }
 
     /** Removes the orders that arrived before {@code minArrivalNs}, and passes them to {@code onExpired}. */
     void expireOrders(long minArrivalNs, InputConsumer onExpired) {
-        DirectBuffer buffer = recentInputs.getBuffer();
-        while (!recentInputs.isEmpty()
-                && buffer.getLong(recentInputs.getHeadOffset() + ARRIVAL_OFFSET) < minArrivalNs) {
-            int offset = recentInputs.getHeadOffset();
-            if (Requests.isCancel(decode(buffer, offset).request().action())) {
-                overdueCancels.add(buffer, offset);
+        while (!recentInputs.isEmpty() && getRecentArrivalNs() < minArrivalNs) {
+            OrderInputDecoder input = decodeRecentInput();
+            if (Requests.isCancel(input.request().action())) {
+                // A cancel has no attributes, so its slot holds its frame.
+                overdueCancels.add(recentInputs.getBuffer(), recentInputs.getHeadOffset());
             } else {
-                passInput(buffer, offset, onExpired);
+                onExpired.accept(input, getRecentArrivalNs());
             }
-            recentInputs.removeSlots(1);
+            recentFrames.removeHead();
         }
     }
 
     /** Removes the oldest input and passes it to {@code consumer}. */
     void removeOldest(InputConsumer consumer) {
         if (overdueCancels.size() > 0) {
-            passInput(overdueCancels.getHeadBuffer(), overdueCancels.getHeadOffset(), consumer);
+            DirectBuffer buffer = overdueCancels.getHeadBuffer();
+            int offset = overdueCancels.getHeadOffset();
+            consumer.accept(decode(buffer, offset), buffer.getLong(offset + ARRIVAL_OFFSET));
             overdueCancels.removeHead();
         } else {
-            passInput(recentInputs.getBuffer(), recentInputs.getHeadOffset(), consumer);
-            recentInputs.removeSlots(1);
+            consumer.accept(decodeRecentInput(), getRecentArrivalNs());
+            recentFrames.removeHead();
         }
     }
 
@@ -88,19 +87,21 @@ final class PendingInputQueue {
             overdueCancels.removeHead();
         }
         for (int remaining = recentInputs.size(); remaining > 0; remaining--) {
-            if (filter.test(decode(recentInputs.getBuffer(), recentInputs.getHeadOffset())
-                    .request())) {
-                int offset = recentInputs.addSlot();
-                recentInputs
-                        .getBuffer()
-                        .putBytes(offset, recentInputs.getBuffer(), recentInputs.getHeadOffset(), SLOT_LENGTH);
+            OrderInputDecoder input = decodeRecentInput();
+            if (filter.test(input.request())) {
+                add(input, getRecentArrivalNs());
             }
-            recentInputs.removeSlots(1);
+            recentFrames.removeHead();
         }
     }
 
-    private void passInput(DirectBuffer buffer, int offset, InputConsumer consumer) {
-        consumer.accept(decode(buffer, offset), buffer.getLong(offset + ARRIVAL_OFFSET));
+    private OrderInputDecoder decodeRecentInput() {
+        int slotOffset = recentInputs.getHeadOffset();
+        return decode(recentFrames.getFrameBuffer(slotOffset), recentFrames.getFrameOffset(slotOffset));
+    }
+
+    private long getRecentArrivalNs() {
+        return recentInputs.getBuffer().getLong(recentInputs.getHeadOffset() + ARRIVAL_OFFSET);
     }
 
     private OrderInputDecoder decode(DirectBuffer buffer, int offset) {

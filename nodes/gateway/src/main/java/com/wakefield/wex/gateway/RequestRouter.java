@@ -7,6 +7,8 @@ import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Requests;
+import com.wakefield.wex.protocol.attribute.AttributeDecoder;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.FixPartitionMassCancelDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
@@ -29,7 +31,8 @@ final class RequestRouter {
     private final boolean isFix;
     private final OrderInputEncoder inputEncoder = new OrderInputEncoder();
     private final OrderInputDecoder input =
-            new Frame().wrap(Frame.allocate(inputEncoder), 0).decode(new OrderInputDecoder());
+            new Frame().wrap(Requests.allocateInput(inputEncoder), 0).decode(new OrderInputDecoder());
+    private final AttributeDecoder attributes = new AttributeDecoder();
 
     /** The symbols of the cancels that waited for a partition's confirmation and then went to that partition. */
     private final LongHashSet resolvedSymbols = new LongHashSet(0);
@@ -63,9 +66,15 @@ final class RequestRouter {
         long arrivalNs = socketArrivalNs - MICROSECONDS.toNanos(message.queuedUs());
         RequestDecoder request = message.request();
         boolean takesOrderId = Requests.checkFormat(request).action() != Action.CANCEL;
+        boolean hasValidAttributes = attributes.wrapRequest(message).isValidForOrder();
+        Attributes validAttributes = hasValidAttributes ? attributes : Attributes.NONE;
         if (readOnly || (takesOrderId && request.orderId() <= 0)) {
             output.refuse(
-                    request, 0, ReportType.REJECTED, readOnly ? Reason.READ_ONLY_SESSION : Reason.INVALID_ORDER_ID);
+                    request,
+                    validAttributes,
+                    0,
+                    ReportType.REJECTED,
+                    readOnly ? Reason.READ_ONLY_SESSION : Reason.INVALID_ORDER_ID);
             return;
         }
         // The partition answers even a known duplicate, so that the answer follows the reports of the first copy.
@@ -75,16 +84,19 @@ final class RequestRouter {
         }
         inputEncoder.knownDuplicate(Booleans.encode(knownDuplicate)).firstLoginNumber(message.firstLoginNumber());
         Requests.copy(request, inputEncoder.request());
+        validAttributes.setAsPayload(inputEncoder);
         int partition = findPartition(request.symbol());
         if (partition != Directory.UNKNOWN_SYMBOL && Requests.isCancel(request.action())) {
             submitCancel(partition, message, arrivalNs);
         } else if (partition != Directory.UNKNOWN_SYMBOL) {
             recordOrderId(partition, request);
-            if (policy.admitOrder(loop.getNowNs())) {
+            if (!hasValidAttributes) {
+                routes[partition].refuseOrder(input, ReportType.REJECTED, Reason.INVALID_ATTRIBUTE);
+            } else if (policy.admitOrder(loop.getNowNs())) {
                 inputEncoder.highestSentOrderId(0);
                 routes[partition].submit(input, arrivalNs);
             } else {
-                routes[partition].refuseOrder(request, knownDuplicate, ReportType.REJECTED, Reason.RATE_LIMIT);
+                routes[partition].refuseOrder(input, ReportType.REJECTED, Reason.RATE_LIMIT);
             }
         } else if (Requests.isForAllPartitions(request)) {
             for (int index = 0; index < routes.length; index++) {
@@ -92,9 +104,9 @@ final class RequestRouter {
             }
         } else if (knownDuplicate && !isFix) {
             // A FIX shard repeats no ID, but can send a mass cancel after later requests.
-            output.refuse(request, 0, ReportType.DUPLICATE, Reason.NONE);
+            output.refuse(request, validAttributes, 0, ReportType.DUPLICATE, Reason.NONE);
         } else {
-            routeUnknownSymbol(message, arrivalNs);
+            routeUnknownSymbol(message, validAttributes, arrivalNs);
         }
     }
 
@@ -111,6 +123,7 @@ final class RequestRouter {
                     .firstLoginNumber(message.firstLoginNumber())
                     .highestSentOrderId(highestSentOrderIds[partition]);
             Requests.copy(request, inputEncoder.request());
+            Attributes.NONE.setAsPayload(inputEncoder);
             routes[partition].submit(input, arrivalNs);
         }
     }
@@ -130,7 +143,7 @@ final class RequestRouter {
                 return true;
             }
             if (isLastPartition && !resolvedSymbols.contains(request.symbol())) {
-                output.refuse(request, 0, ReportType.REJECTED, Reason.UNKNOWN_SYMBOL);
+                output.refuse(request, Attributes.NONE, 0, ReportType.REJECTED, Reason.UNKNOWN_SYMBOL);
             }
             return false;
         });
@@ -151,7 +164,7 @@ final class RequestRouter {
      * Any partition that has not confirmed the login may list the symbol, and hold an earlier copy or the target. So a
      * cancel waits for each of them, until {@link #resolveCancels}.
      */
-    private void routeUnknownSymbol(OrderRequestDecoder message, long arrivalNs) {
+    private void routeUnknownSymbol(OrderRequestDecoder message, Attributes validAttributes, long arrivalNs) {
         RequestDecoder request = message.request();
         boolean isCancel = Requests.isCancel(request.action());
         for (int index = 0; index < routes.length; index++) {
@@ -163,9 +176,9 @@ final class RequestRouter {
             }
         }
         if (countUnconfirmedRoutes() == 0) {
-            output.refuse(request, 0, ReportType.REJECTED, Reason.UNKNOWN_SYMBOL);
+            output.refuse(request, validAttributes, 0, ReportType.REJECTED, Reason.UNKNOWN_SYMBOL);
         } else if (!isCancel) {
-            output.refuse(request, 0, ReportType.UNAVAILABLE, Reason.UNKNOWN_SYMBOL);
+            output.refuse(request, validAttributes, 0, ReportType.UNAVAILABLE, Reason.UNKNOWN_SYMBOL);
         }
     }
 

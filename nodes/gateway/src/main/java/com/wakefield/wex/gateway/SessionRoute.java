@@ -4,6 +4,7 @@ import com.wakefield.wex.gateway.PendingInputQueue.InputConsumer;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Requests;
+import com.wakefield.wex.protocol.attribute.AttributeDecoder;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
@@ -37,6 +38,7 @@ final class SessionRoute {
     private final MemberOutput output;
     private final int session;
     private final PendingInputQueue pendingInputs = new PendingInputQueue();
+    private final AttributeDecoder attributes = new AttributeDecoder();
     private final InputConsumer forwarder = this::forwardPendingInput;
     private final InputConsumer expiryHandler = (input, arrivalNs) -> refuseExpiredOrder(input);
     private final OrderInputEncoder massCancelEncoder = new OrderInputEncoder();
@@ -113,9 +115,14 @@ final class SessionRoute {
      * an earlier login takes effect. That is known only for a new ID above the partition's mark; any other gets
      * UNAVAILABLE.
      */
-    void refuseOrder(RequestDecoder request, boolean knownDuplicate, ReportType type, Reason reason) {
-        boolean isFinal = isUnusedId(request, knownDuplicate);
-        output.refuse(request, partition.getIndex(), isFinal ? type : ReportType.UNAVAILABLE, reason);
+    void refuseOrder(OrderInputDecoder input, ReportType type, Reason reason) {
+        boolean isFinal = isUnusedId(input.request(), Booleans.decode(input.knownDuplicate()));
+        output.refuse(
+                input.request(),
+                attributes.wrap(input),
+                partition.getIndex(),
+                isFinal ? type : ReportType.UNAVAILABLE,
+                reason);
     }
 
     /** Removes the pending inputs that {@code filter} does not accept. The others keep their order. */
@@ -217,6 +224,6 @@ final class SessionRoute {
     }
 
     private void refuseAsBusy(OrderInputDecoder input) {
-        refuseOrder(input.request(), Booleans.decode(input.knownDuplicate()), ReportType.BUSY, Reason.NONE);
+        refuseOrder(input, ReportType.BUSY, Reason.NONE);
     }
 }

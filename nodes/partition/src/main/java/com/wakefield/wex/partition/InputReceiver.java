@@ -8,6 +8,7 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Requests;
+import com.wakefield.wex.protocol.attribute.AttributeDecoder;
 import com.wakefield.wex.protocol.codec.InputTimeDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkDecoder;
@@ -36,7 +37,8 @@ final class InputReceiver {
     private final LoginInputDecoder loginDecoder = new LoginInputDecoder();
     private final OrderInputEncoder orderEncoder = new OrderInputEncoder();
     private final Frame orderCopy = new Frame();
-    private final UnsafeBuffer orderBuffer = Frame.allocate(orderEncoder);
+    private final UnsafeBuffer orderBuffer = Requests.allocateInput(orderEncoder);
+    private final AttributeDecoder attributes = new AttributeDecoder();
     private Sequencer.@Nullable LinkProgress progress;
     private long epoch;
     private long nextLinkSequence;
@@ -54,7 +56,6 @@ final class InputReceiver {
         this.loginFilter = loginFilter;
         this.loop = loop;
         this.stallDetector = stallDetector;
-        orderCopy.wrap(orderBuffer, 0);
         this.replica = replica;
         this.sequencer = sequencer;
     }
@@ -87,16 +88,17 @@ final class InputReceiver {
     void onOrderInput(Frame input, long socketArrivalNs) {
         boolean isOrder = !Requests.isCancel(
                 Requests.checkFormat(input.decode(orderDecoder).request()).action());
-        checkInput(input, orderDecoder.session(), input.getPayloadLength(orderDecoder));
+        attributes.wrap(orderDecoder);
+        checkInput(input, orderDecoder.session(), attributes.isValidForOrder() ? 0 : attributes.getLength());
         // The path can be faster than its estimate, so the sockets' wait counts too, back to when the input was sent.
         long earliestArrivalNs = Math.max(socketArrivalNs - forwarderQueuedNs, expectedArrivalNs - pathDelayNs);
         long delayNs = loop.getNowNs() - Math.min(loop.getNowNs(), Math.min(expectedArrivalNs, earliestArrivalNs));
         int queuedUs = Requests.toQueuedUs(MICROSECONDS.toNanos(orderDecoder.queuedUs()) + delayNs);
-        orderBuffer.putBytes(0, input.getBuffer(), input.getOffset(), Requests.INPUT_FRAME_LENGTH);
+        orderBuffer.putBytes(0, input.getBuffer(), input.getOffset(), input.getLength());
         orderEncoder
                 .queuedUs(queuedUs)
                 .expired(Booleans.encode(isOrder && (queuedUs > MarketRules.MAX_QUEUED_US || refusesOrders)));
-        append(orderCopy);
+        append(orderCopy.wrap(orderBuffer, 0));
     }
 
     void onLoginInput(Frame input, Connection link) {

@@ -2,7 +2,6 @@ package com.wakefield.wex.partition;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
-import com.wakefield.wex.protocol.DeltaCodec;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.replication.log.OutputAppender;
 import java.io.DataInput;
@@ -23,7 +22,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * offset  size  field
  *      0     2  offset of the block's end
  *      2     2  number of reports in the block
- *      4   104  the block's last report, or zeros
+ *      4   104  the fields of the block's last report, or zeros
  *    108     -  the block
  * </pre>
  */
@@ -57,8 +56,7 @@ final class OpenBlocks {
     boolean addReport(int session, ReportDecoder report) {
         byte[] array = getArray(session);
         int endOffset = getField(array, END_OFFSET);
-        endOffset += DeltaCodec.encodeInArray(
-                report.buffer(), report.offset(), ReportDecoder.BLOCK_LENGTH, array, LAST_REPORT_OFFSET, endOffset);
+        endOffset += ReportBlock.encodeReport(report, array, LAST_REPORT_OFFSET, endOffset);
         int reportCount = getField(array, COUNT_OFFSET) + 1;
         setField(array, END_OFFSET, endOffset);
         setField(array, COUNT_OFFSET, reportCount);

@@ -30,6 +30,7 @@ final class PartitionState implements StateMachine {
     private static final int MIN_SNAPSHOT_VERSION = 3;
     private static final int CLIENT_LOGINS_SNAPSHOT_VERSION = 4;
     private static final int SEALED_REPORT_SNAPSHOT_VERSION = 4;
+    private static final int ATTRIBUTES_SNAPSHOT_VERSION = 5;
     private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
     /** Receives results as entries are applied. */
@@ -165,7 +166,7 @@ final class PartitionState implements StateMachine {
             SessionReports reports = getReports(snapshot.readInt());
             reports.readFrom(snapshot);
             if (version >= SEALED_REPORT_SNAPSHOT_VERSION) {
-                reports.readLastSealedReport(snapshot);
+                reports.readLastSealedReport(snapshot, version >= ATTRIBUTES_SNAPSHOT_VERSION);
             }
         }
         openBlocks.readFrom(snapshot);
@@ -211,11 +212,11 @@ final class PartitionState implements StateMachine {
         public void onBatch(ReportBatch batch) {
             entryCrc.update(batch.getFrames(), 0, batch.getLength());
             long sum = 0;
-            for (int index = 0; index < batch.size(); index++) {
-                sum += openBlocks.prefetchState(batch.getReport(index).session());
+            for (int offset = 0; offset < batch.getLength(); offset = batch.getNextOffset(offset)) {
+                sum += openBlocks.prefetchState(batch.getSession(offset));
             }
-            for (int index = 0; index < batch.size(); index++) {
-                sum += openBlocks.prefetchEnd(batch.getReport(index).session());
+            for (int offset = 0; offset < batch.getLength(); offset = batch.getNextOffset(offset)) {
+                sum += openBlocks.prefetchEnd(batch.getSession(offset));
             }
             loadedSum += sum;
             ReportListener.super.onBatch(batch);

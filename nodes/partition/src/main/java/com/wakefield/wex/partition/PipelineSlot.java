@@ -28,7 +28,7 @@ final class PipelineSlot {
     /** One batch of reports each, in native memory, because one order can cause more fills than the heap holds. */
     private final List<UnsafeBuffer> chunks = new ArrayList<>();
 
-    private final IntArrayList reportCounts = new IntArrayList();
+    private final IntArrayList batchLengths = new IntArrayList();
     private boolean hasUnfinishedMassCancel;
 
     void setEntry(LogRecord source) {
@@ -42,17 +42,17 @@ final class PipelineSlot {
     /** The listener of {@code engine} must call {@link #storeReports}. */
     void matchEntry(MatchingEngine engine) {
         controlInputOffsets.clear();
-        reportCounts.clear();
+        batchLengths.clear();
         engine.onEntry(entry, controlInputRecorder);
         hasUnfinishedMassCancel = engine.hasUnfinishedMassCancel();
     }
 
     void storeReports(ReportBatch batch) {
-        if (chunks.size() == reportCounts.size()) {
+        if (chunks.size() == batchLengths.size()) {
             chunks.add(new UnsafeBuffer(ByteBuffer.allocateDirect(batch.getFrames().length)));
         }
-        chunks.get(reportCounts.size()).putBytes(0, batch.getFrames(), 0, batch.getLength());
-        reportCounts.addInt(batch.size());
+        chunks.get(batchLengths.size()).putBytes(0, batch.getFrames(), 0, batch.getLength());
+        batchLengths.addInt(batch.getLength());
     }
 
     boolean hasUnfinishedMassCancel() {
@@ -61,8 +61,8 @@ final class PipelineSlot {
 
     /** Passes the reports, through the reusable {@code batch}, and then the inputs other than orders. */
     void deliverResults(ReportBatch batch, ReportListener listener, InputHandler controlInputListener) {
-        for (int index = 0; index < reportCounts.size(); index++) {
-            batch.setSize(reportCounts.getInt(index));
+        for (int index = 0; index < batchLengths.size(); index++) {
+            batch.setLength(batchLengths.getInt(index));
             chunks.get(index).getBytes(0, batch.getFrames(), 0, batch.getLength());
             listener.onBatch(batch);
         }

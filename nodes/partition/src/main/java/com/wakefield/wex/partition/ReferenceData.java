@@ -85,9 +85,9 @@ public record ReferenceData(ClusterConfig config, int partition, Map<Integer, Se
     }
 
     /**
-     * Returns the inputs that {@code engine} needs before it takes orders: the listings of a new day, and the rules of
-     * sessions that have none, and so cannot trade. Any other change waits for a command, because this node's files may
-     * be older than the journal.
+     * Returns the inputs that {@code engine} needs before it takes orders: the listings of a new day, and the rules and
+     * member names of sessions that have none. Any other change waits for a command, because this node's files may be
+     * older than the journal.
      */
     List<DirectBuffer> listMissingInputs(MatchingEngine engine) {
         List<DirectBuffer> inputs = new ArrayList<>();
@@ -99,11 +99,18 @@ public record ReferenceData(ClusterConfig config, int partition, Map<Integer, Se
                 }
             }
         }
-        rulesBySession.forEach((session, rules) -> {
-            if (engine.findSessionRules(session) == null) {
-                inputs.add(ControlInputs.encodeSessionRules(session, rules));
+        for (Account account : config.accounts()) {
+            SessionRules rules = rulesBySession.get(account.session());
+            SessionRules oldRules = engine.findSessionRules(account.session());
+            if (rules != null && oldRules == null) {
+                inputs.addAll(encodeSession(account, rules));
+            } else if (rules != null
+                    && oldRules != null
+                    && rules.memberId() == oldRules.memberId()
+                    && !engine.hasMemberName(account.session())) {
+                inputs.add(ControlInputs.encodeMemberName(account.session(), account.member()));
             }
-        });
+        }
         return inputs;
     }
 
@@ -170,6 +177,12 @@ public record ReferenceData(ClusterConfig config, int partition, Map<Integer, Se
         }
     }
 
+    private static List<DirectBuffer> encodeSession(Account account, SessionRules rules) {
+        return List.of(
+                ControlInputs.encodeSessionRules(account.session(), rules),
+                ControlInputs.encodeMemberName(account.session(), account.member()));
+    }
+
     private void compareSessions(PartitionStatus status, List<Difference> differences) {
         Map<Integer, SessionRules> journaledRules = new LinkedHashMap<>();
         status.sessions().forEach(session -> journaledRules.put(session.session(), session.rules()));
@@ -186,7 +199,7 @@ public record ReferenceData(ClusterConfig config, int partition, Map<Integer, Se
                         "the limits of " + account.member() + " (session " + account.session() + ") differ from "
                                 + MembersFile.NAME,
                         Constraint.NONE,
-                        List.of(ControlInputs.encodeSessionRules(account.session(), rules))));
+                        encodeSession(account, rules)));
             }
         }
         journaledRules.keySet().removeAll(config.removedSessions().keySet());

@@ -6,6 +6,9 @@ import com.wakefield.wex.protocol.DeltaCodec;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.ReportListener;
+import com.wakefield.wex.protocol.Reports;
+import com.wakefield.wex.protocol.attribute.AttributeDecoder;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
 import org.agrona.DirectBuffer;
@@ -17,14 +20,20 @@ import org.agrona.concurrent.UnsafeBuffer;
  * <pre>
  * offset  size  field
  *      0     8  position of the session's previous block in the output log
- *      8     -  the reports, compressed by DeltaCodec
+ *      8     -  the reports
  * </pre>
+ *
+ * <p>A report is its fields, compressed by {@link DeltaCodec}. They are 13 words, which leaves four bits of the prefix
+ * unused. If the lowest of those is set, a length byte and the report's attributes follow.
  */
 final class ReportBlock {
     static final int CAPACITY = 128;
     static final int HEADER_LENGTH = Long.BYTES;
-    static final int MAX_REPORT_LENGTH = createCodec().getMaxEncodedLength();
+    static final int MAX_REPORT_LENGTH = createCodec().getMaxEncodedLength() + 1 + Attributes.MAX_REPORT_LENGTH;
     static final int MAX_LENGTH = HEADER_LENGTH + CAPACITY * MAX_REPORT_LENGTH;
+
+    private static final int FLAG_OFFSET = ReportDecoder.BLOCK_LENGTH / Long.BYTES / 2;
+    private static final int ATTRIBUTES_FLAG = 0x10;
 
     private final UnsafeBuffer buffer;
     private final int length;
@@ -44,18 +53,41 @@ final class ReportBlock {
         return new ReportBlock(record.getBuffer(), record.getPayloadOffset(), record.getPayloadLength());
     }
 
+    /**
+     * Encodes {@code report} at {@code offset}, and returns its length. {@code array} has the previous report's fields
+     * at {@code previousOffset}, and {@link #MAX_REPORT_LENGTH} bytes from {@code offset}.
+     */
+    static int encodeReport(ReportDecoder report, byte[] array, int previousOffset, int offset) {
+        int length = DeltaCodec.encodeInArray(
+                report.buffer(), report.offset(), ReportDecoder.BLOCK_LENGTH, array, previousOffset, offset);
+        int attributesLength = Reports.getFrameLength(report) - Reports.MIN_FRAME_LENGTH;
+        if (attributesLength == 0) {
+            return length;
+        }
+        array[offset + FLAG_OFFSET] |= ATTRIBUTES_FLAG;
+        array[offset + length] = (byte) attributesLength;
+        report.buffer().getBytes(report.limit(), array, offset + length + 1, attributesLength);
+        return length + 1 + attributesLength;
+    }
+
     long getPreviousPosition() {
         return buffer.getLong(0, LITTLE_ENDIAN);
     }
 
     /** Passes each report to {@code listener}. */
     void decode(DeltaCodec codec, ReportListener listener) {
-        UnsafeBuffer frameBuffer = Frame.allocate(new ReportEncoder());
+        ReportEncoder encoder = new ReportEncoder();
+        UnsafeBuffer frameBuffer = Reports.allocateFrame(encoder);
+        AttributeDecoder attributes = new AttributeDecoder();
         ReportDecoder report = new Frame().wrap(frameBuffer, 0).decode(new ReportDecoder());
         codec.reset();
         int offset = HEADER_LENGTH;
         while (offset < length) {
+            boolean hasAttributes = (buffer.getByte(offset + FLAG_OFFSET) & ATTRIBUTES_FLAG) != 0;
             offset += codec.decode(buffer, offset, frameBuffer, Frame.HEADER_LENGTH);
+            int attributesLength = hasAttributes ? Byte.toUnsignedInt(buffer.getByte(offset++)) : 0;
+            attributes.wrap(buffer, offset, attributesLength).setAsPayload(encoder);
+            offset += attributesLength;
             listener.onReport(report);
         }
     }

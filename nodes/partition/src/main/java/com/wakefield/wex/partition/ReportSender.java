@@ -4,7 +4,7 @@ import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.matching.OrderBook;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
-import com.wakefield.wex.protocol.ReportBatch;
+import com.wakefield.wex.protocol.Reports;
 import com.wakefield.wex.protocol.codec.ClockStepEncoder;
 import com.wakefield.wex.protocol.codec.ListedSymbolEncoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
@@ -139,6 +139,6 @@ final class ReportSender {
     }
 
     private void send(ReportDecoder report) {
-        connection.appendFrames(report.buffer(), report.offset() - Frame.HEADER_LENGTH, ReportBatch.FRAME_LENGTH);
+        connection.appendFrames(report.buffer(), report.offset() - Frame.HEADER_LENGTH, Reports.getFrameLength(report));
     }
 }

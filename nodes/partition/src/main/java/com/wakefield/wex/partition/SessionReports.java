@@ -2,6 +2,7 @@ package com.wakefield.wex.partition;
 
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Recoveries;
+import com.wakefield.wex.protocol.Reports;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
 import java.io.DataInput;
@@ -20,7 +21,7 @@ final class SessionReports {
     private final LongArrayList groupEndPositions = new LongArrayList();
 
     /** A gateway verifies the report from which a stream resumes. For an up-to-date stream that must need no disk. */
-    private final byte[] lastSealedReport = new byte[ReportDecoder.BLOCK_LENGTH];
+    private final UnsafeBuffer lastSealedFrame = Reports.allocateFrame(new ReportEncoder());
 
     private long sealedBlockCount;
     private long lastBlockPosition;
@@ -41,14 +42,13 @@ final class SessionReports {
     }
 
     void setLastSealedReport(ReportDecoder report) {
-        report.buffer().getBytes(report.offset(), lastSealedReport);
+        lastSealedFrame.putBytes(
+                0, report.buffer(), report.offset() - Frame.HEADER_LENGTH, Reports.getFrameLength(report));
     }
 
     /** Returns a copy of the last report of the newest sealed block. Its fields are 0 if it is unknown. */
     ReportDecoder copyLastSealedReport() {
-        UnsafeBuffer frameBuffer = Frame.allocate(new ReportEncoder());
-        frameBuffer.putBytes(Frame.HEADER_LENGTH, lastSealedReport);
-        return new Frame().wrap(frameBuffer, 0).decode(new ReportDecoder());
+        return Reports.decodeFrame(lastSealedFrame.byteArray().clone());
     }
 
     /** Returns whether {@code reportSequence} is the last of the newest sealed block. */
@@ -76,11 +76,16 @@ final class SessionReports {
     }
 
     void writeLastSealedReport(DataOutput output) throws IOException {
-        output.write(lastSealedReport);
+        int length = Frame.readLength(lastSealedFrame, 0);
+        output.writeByte(length - Reports.MIN_FRAME_LENGTH);
+        output.write(lastSealedFrame.byteArray(), Frame.HEADER_LENGTH, length - Frame.HEADER_LENGTH);
     }
 
-    void readLastSealedReport(DataInput input) throws IOException {
-        input.readFully(lastSealedReport);
+    void readLastSealedReport(DataInput input, boolean hasAttributesLength) throws IOException {
+        int attributesLength = hasAttributesLength ? input.readUnsignedByte() : 0;
+        Frame.encode(new ReportEncoder(), lastSealedFrame, 0, attributesLength);
+        input.readFully(
+                lastSealedFrame.byteArray(), Frame.HEADER_LENGTH, ReportDecoder.BLOCK_LENGTH + attributesLength);
     }
 
     void readFrom(DataInput input) throws IOException {

@@ -11,6 +11,7 @@ import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.Symbols;
@@ -223,6 +224,7 @@ class MatcherPipelineTest {
             length += input.capacity();
         }
         buffer.putInt(LogRecord.LENGTH_OFFSET, length, LITTLE_ENDIAN);
+        buffer.putByte(LogRecord.VERSION_OFFSET, (byte) ProtocolVersion.CURRENT);
         return new LogRecord().wrap(buffer, 0);
     }
 }

@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class MemoryPlanTest {
     @ParameterizedTest
-    @CsvSource({"4096, 5000000", "2048, 4643847", "1024, 1522505", "512, 195083"})
+    @CsvSource({"4096, 5000000", "2048, 2662472", "1024, 872903", "512, 111848"})
     void shouldLowerTheTotalOfOpenOrdersToWhatTheMemoryHolds(long memoryMib, int expectedOrderCount) {
         ClusterSettings settings = MemoryPlan.fitSettings(ClusterSettings.DEFAULTS, memoryMib << 20);
 

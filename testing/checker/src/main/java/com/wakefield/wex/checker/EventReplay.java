@@ -10,6 +10,7 @@ import com.wakefield.wex.checker.history.History;
 import com.wakefield.wex.checker.history.HistoryListener;
 import com.wakefield.wex.checker.history.HistoryMerger;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.Liquidity;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
@@ -149,7 +150,7 @@ final class EventReplay {
         }
 
         @Override
-        public void onRequest(int session, RequestDecoder request, long timeNs) {
+        public void onRequest(int session, RequestDecoder request, Attributes attributes, long timeNs) {
             short timeInForce = request.timeInForceRaw();
             if (request.action() == Action.CANCEL && request.quantity() > 0) {
                 getTerms(session).put(request.requestId(), new RequestTerms(TimeInForce.DAY, request.quantity()));

@@ -10,6 +10,7 @@ import com.wakefield.wex.checker.history.Hashes;
 import com.wakefield.wex.checker.history.History;
 import com.wakefield.wex.checker.history.HistoryListener;
 import com.wakefield.wex.checker.history.HistoryReader;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
@@ -62,9 +63,9 @@ final class HistoryDigester implements HistoryListener {
     }
 
     @Override
-    public void onRequest(int session, RequestDecoder request, long timeNs) {
+    public void onRequest(int session, RequestDecoder request, Attributes attributes, long timeNs) {
         requestCount++;
-        getCancelChecker(session).addRequest(requests.addRequest(session, request));
+        getCancelChecker(session).addRequest(requests.addRequest(session, request, attributes));
     }
 
     @Override

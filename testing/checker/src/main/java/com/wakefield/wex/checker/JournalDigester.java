@@ -11,6 +11,7 @@ import com.wakefield.wex.checker.history.Hashes;
 import com.wakefield.wex.checker.reference.ReferenceExchange;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.attribute.AttributeDecoder;
 import com.wakefield.wex.protocol.codec.DelistInputDecoder;
 import com.wakefield.wex.protocol.codec.HaltInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
@@ -51,6 +52,7 @@ final class JournalDigester {
     private final Long2ObjectHashMap<FeedVerifier> feeds = new Long2ObjectHashMap<>();
     private final List<FeedVerifier> changedFeeds = new ArrayList<>();
     private final Frame frame = new Frame();
+    private final AttributeDecoder attributes = new AttributeDecoder();
     private final OrderInputDecoder orderInput = new OrderInputDecoder();
     private final ReferenceExchange exchange = new ReferenceExchange(this::onReport);
 
@@ -182,16 +184,16 @@ final class JournalDigester {
             fixHasher.skipReportsBefore(report);
         }
         if (StreamHasher.needsRequest(report)) {
-            frame.decode(orderInput);
+            attributes.wrap(frame.decode(orderInput));
             // A negative ID is a FIX gateway's digest of a ClOrdID. The history shows the order of those requests.
             boolean reordered = report.requestId() > 0
                     && orderInput.loginNumber() == session.loginNumber
                     && report.requestId() <= session.requestId;
             session.loginNumber = orderInput.loginNumber();
             session.requestId = report.requestId();
-            session.hasher.addRequest(Hashes.hashRequest(orderInput.request()), reordered);
+            session.hasher.addRequest(Hashes.hashRequest(orderInput.request(), attributes), reordered);
             if (fixHasher != null) {
-                fixHasher.addRequest(Hashes.hashRequestTerms(orderInput.request()), reordered);
+                fixHasher.addRequest(Hashes.hashRequestTerms(orderInput.request(), attributes), reordered);
             }
         }
         session.hasher.addReport(report);

@@ -8,6 +8,7 @@ import com.wakefield.wex.checker.reference.ReferenceExchange;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -84,7 +85,7 @@ final class ReportDiffer {
                     && sequence > range.startSequence()
                     && sequence <= range.lastSequence()
                     && (!stream.id().overFix() || StreamHasher.isEvent(report))) {
-                String text = report.toString();
+                String text = report.toString() + Attributes.copyFrom(report);
                 reports.put(
                         sequence,
                         new HashedReport(

@@ -2,6 +2,8 @@ package com.wakefield.wex.checker;
 
 import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.attribute.AttributeDecoder;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
@@ -22,6 +24,7 @@ final class RequestTracker {
 
     private final Findings findings;
     private final Int2ObjectHashMap<SessionRequests> sessions = new Int2ObjectHashMap<>();
+    private final AttributeDecoder answerAttributes = new AttributeDecoder();
     private final Queue<SentRequest> settledRequests = new ArrayDeque<>();
 
     RequestTracker(Findings findings) {
@@ -36,9 +39,9 @@ final class RequestTracker {
         getRequests(session).partitions.add(partition);
     }
 
-    SentRequest addRequest(int session, RequestDecoder request) {
+    SentRequest addRequest(int session, RequestDecoder request, Attributes attributes) {
         SessionRequests requests = getRequests(session);
-        SentRequest sent = new SentRequest(session, request, requests.partitions.size());
+        SentRequest sent = new SentRequest(session, request, attributes, requests.partitions.size());
         requests.lowestRequestId = Math.min(requests.lowestRequestId, sent.requestId);
         requests.highestRequestId = sent.requestId;
         requests.byRequestId.put(sent.requestId, sent);
@@ -65,8 +68,8 @@ final class RequestTracker {
             return null;
         }
         ReportType type = answer.reportType();
-        if (answer.reportSequence() != 0 && !sent.matchesAnswer(answer, overFix)) {
-            findings.addViolation(Promise.REQUEST_INTEGRITY, sent + " was answered with " + answer);
+        if (answer.reportSequence() != 0 && !sent.matchesAnswer(answer, answerAttributes.wrap(answer), overFix)) {
+            findings.addViolation(Promise.REQUEST_INTEGRITY, sent + " was answered with " + answer + answerAttributes);
         }
         if (!sent.isCancel()) {
             checkOrderAnswer(sent, answer);

@@ -3,6 +3,7 @@ package com.wakefield.wex.checker;
 import com.wakefield.wex.checker.history.Hashes;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
@@ -36,9 +37,10 @@ final class SentRequest {
     private final Action action;
     private final int quantity;
     private final int price;
+    private final long attributesHash;
     private final @Nullable IntHashSet answeredPartitions;
 
-    SentRequest(int session, RequestDecoder request, int partitionCount) {
+    SentRequest(int session, RequestDecoder request, Attributes attributes, int partitionCount) {
         this.session = session;
         this.requestId = request.requestId();
         this.action = request.action();
@@ -46,8 +48,9 @@ final class SentRequest {
         this.symbol = request.symbol();
         this.quantity = request.quantity();
         this.price = request.price();
-        this.hash = Hashes.hashRequest(request);
-        this.termsHash = Hashes.hashRequestTerms(request);
+        this.attributesHash = Hashes.combine(0, attributes);
+        this.hash = Hashes.hashRequest(request, attributes);
+        this.termsHash = Hashes.hashRequestTerms(request, attributes);
         this.missingAnswerCount = Requests.isForAllPartitions(request) ? Math.max(1, partitionCount) : 1;
         this.answeredPartitions = missingAnswerCount > 1 ? new IntHashSet() : null;
     }
@@ -72,13 +75,14 @@ final class SentRequest {
         return action == Action.CANCEL && quantity == 0;
     }
 
-    /** Returns whether {@code answer} repeats this request's main fields. */
-    boolean matchesAnswer(ReportDecoder answer, boolean overFix) {
+    /** Returns whether {@code answer} repeats this request's main fields, and the attributes of an enter. */
+    boolean matchesAnswer(ReportDecoder answer, Attributes answerAttributes, boolean overFix) {
         // FIX amends the quantity of a replace that leaves nothing open to what has filled.
         boolean isAmended = overFix && answer.reportType() == ReportType.REPLACED && answer.leavesQuantity() == 0;
         boolean matchesQuantity = isAmended ? answer.quantity() >= quantity : answer.quantity() == quantity;
         return answer.symbol() == symbol
                 && (action == Action.CANCEL ? answer.firstOrderId() : answer.orderId()) == orderId
+                && (action != Action.ENTER || Hashes.combine(0, answerAttributes) == attributesHash)
                 && (isCancel() || (matchesQuantity && answer.price() == price));
     }
 

@@ -10,6 +10,7 @@ import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.checker.history.FixDelivery;
 import com.wakefield.wex.checker.history.HistoryListener;
 import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import java.util.ArrayDeque;
@@ -94,7 +95,7 @@ final class SequencingDelayChecker implements HistoryListener {
     }
 
     @Override
-    public void onRequest(int sessionNumber, RequestDecoder request, long timeNs) {
+    public void onRequest(int sessionNumber, RequestDecoder request, Attributes attributes, long timeNs) {
         Session session = getSession(sessionNumber);
         session.lastRequestId = request.requestId();
         nextFlush.earliestIntendedTimeNs = Math.min(nextFlush.earliestIntendedTimeNs, timeNs);

@@ -11,7 +11,9 @@ import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.ProtocolVersion;
+import com.wakefield.wex.protocol.Reports;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ContinueInputEncoder;
 import com.wakefield.wex.protocol.codec.DisconnectInputEncoder;
@@ -31,6 +33,7 @@ import com.wakefield.wex.protocol.codec.SymbolRulesInputEncoder;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -162,7 +165,7 @@ final class ScriptedRun {
     Request sendRequest(int session, Consumer<RequestEncoder> fields) {
         Request request = new Request(session, new UnsafeBuffer(new byte[RequestEncoder.ENCODED_LENGTH]));
         fields.accept(request.getEncoder().requestId(++lastRequestId).symbol(ACME));
-        getWriter().recordRequest(session, request.getDecoder(), ++nowNs);
+        getWriter().recordRequest(session, request.getDecoder(), Attributes.NONE, ++nowNs);
         return request;
     }
 
@@ -212,7 +215,7 @@ final class ScriptedRun {
 
     /** Delivers a gateway's answer. */
     void refuseRequest(Request request, ReportType type) {
-        Report report = new Report(new UnsafeBuffer(new byte[ReportEncoder.BLOCK_LENGTH]));
+        Report report = new Report(Reports.allocateFrame(new ReportEncoder()));
         report.getEncoder()
                 .reportType(type)
                 .session(request.session())
@@ -268,9 +271,8 @@ final class ScriptedRun {
     }
 
     private void onReport(ReportDecoder report) {
-        byte[] bytes = new byte[ReportDecoder.BLOCK_LENGTH];
-        report.buffer().getBytes(report.offset(), bytes);
-        undelivered.add(new Report(new UnsafeBuffer(bytes)));
+        undelivered.add(
+                new Report(new UnsafeBuffer(Arrays.copyOf(Reports.copyFrame(report), Reports.MAX_FRAME_LENGTH))));
         lastReportSequences.put(report.session(), report.reportSequence());
     }
 
@@ -296,11 +298,11 @@ final class ScriptedRun {
 
     record Report(UnsafeBuffer bytes) {
         ReportEncoder getEncoder() {
-            return new ReportEncoder().wrap(bytes, 0);
+            return new ReportEncoder().wrap(bytes, Frame.HEADER_LENGTH);
         }
 
         ReportDecoder getDecoder() {
-            return new ReportDecoder().wrap(bytes, 0, ReportDecoder.BLOCK_LENGTH, ReportDecoder.SCHEMA_VERSION);
+            return Reports.decodeFrame(bytes.byteArray());
         }
     }
 }

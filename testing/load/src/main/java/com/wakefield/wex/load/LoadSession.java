@@ -8,6 +8,7 @@ import com.wakefield.wex.config.Account;
 import com.wakefield.wex.load.fix.FixSessionClient;
 import com.wakefield.wex.load.fix.FixSessionListener;
 import com.wakefield.wex.protocol.Requests;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
@@ -101,12 +102,16 @@ final class LoadSession implements FixSessionListener {
      * @param tag passed to the source with the answer
      */
     void sendRequest(long intendedTimeNs, int partition, int tag) {
+        sendRequest(intendedTimeNs, partition, tag, Attributes.NONE);
+    }
+
+    void sendRequest(long intendedTimeNs, int partition, int tag, Attributes attributes) {
         requestEncoder.requestId(trading.getNextRequestId());
         pending.addNext(intendedTimeNs, loop.getNowNs(), partition, Requests.isCancel(request.action()), tag);
         meter.onSend(measured, intendedTimeNs, partition, loop.getNowNs());
-        trading.sendRequest(request);
+        trading.sendRequest(request, attributes);
         unansweredCount++;
-        history.recordRequest(account.session(), request, meter.getStartNs() + intendedTimeNs);
+        history.recordRequest(account.session(), request, attributes, meter.getStartNs() + intendedTimeNs);
         if (!trading.isLoggedIn()) {
             history.recordSendInterrupted(account.session(), loop.getNowNs());
         }

@@ -1,6 +1,7 @@
 package com.wakefield.wex.load;
 
 import com.wakefield.wex.client.TradingSession;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 
 /** A session or drop copy of the native protocol. */
@@ -26,8 +27,8 @@ record NativeSessionClient(TradingSession session) implements SessionClient {
     }
 
     @Override
-    public void sendRequest(RequestDecoder request) {
-        session.send(request);
+    public void sendRequest(RequestDecoder request, Attributes attributes) {
+        session.send(request, attributes);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package com.wakefield.wex.load;
 
 import com.wakefield.wex.client.TradingSession;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 
 /** What a {@link LoadSession} needs of an order entry protocol. {@link TradingSession} documents the methods. */
@@ -13,7 +14,7 @@ public interface SessionClient {
 
     int getUnansweredCount();
 
-    void sendRequest(RequestDecoder request);
+    void sendRequest(RequestDecoder request, Attributes attributes);
 
     void close();
 }

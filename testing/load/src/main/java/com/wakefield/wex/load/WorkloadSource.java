@@ -4,6 +4,8 @@ import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.attribute.AttributeDecoder;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
@@ -30,9 +32,13 @@ final class WorkloadSource implements RequestSource {
 
     private final RingBuffer queue = new OneToOneRingBuffer(
             new UnsafeBuffer(ByteBuffer.allocateDirect(QUEUE_LENGTH + RingBufferDescriptor.TRAILER_LENGTH)));
-    private final UnsafeBuffer row = new UnsafeBuffer(new byte[ROW_LENGTH]);
+    private final UnsafeBuffer row = new UnsafeBuffer(new byte[ROW_LENGTH + Attributes.MAX_ORDER_LENGTH]);
+    private final AttributeDecoder attributes = new AttributeDecoder();
     private final RequestDecoder request = new RequestDecoder().wrap(row, REQUEST_OFFSET);
-    private final MessageHandler rowCopier = (type, buffer, offset, length) -> row.putBytes(0, buffer, offset, length);
+    private final MessageHandler rowCopier = (type, buffer, offset, length) -> {
+        row.putBytes(0, buffer, offset, length);
+        attributes.wrap(row, ROW_LENGTH, length - ROW_LENGTH);
+    };
     private final List<LoadSession> sessions;
     private final List<OrderIdAliases> aliases;
     private final Int2IntHashMap sessionIndexes = new Int2IntHashMap(-1);
@@ -58,14 +64,15 @@ final class WorkloadSource implements RequestSource {
     }
 
     /** Queues a row, on the reading thread. Returns false if the queue is full. */
-    boolean offerRow(long timeNs, int session, RequestDecoder rowRequest) {
-        int offset = queue.tryClaim(ROW_TYPE, ROW_LENGTH);
+    boolean offerRow(long timeNs, int session, RequestDecoder rowRequest, Attributes rowAttributes) {
+        int offset = queue.tryClaim(ROW_TYPE, ROW_LENGTH + rowAttributes.getLength());
         if (offset < 0) {
             return false;
         }
         queue.buffer().putLong(offset + TIME_OFFSET, timeNs);
         queue.buffer().putInt(offset + SESSION_OFFSET, session);
         Requests.copy(rowRequest, new RequestEncoder().wrap(queue.buffer(), offset + REQUEST_OFFSET));
+        rowAttributes.copyTo(queue.buffer(), offset + ROW_LENGTH);
         queue.commit(offset);
         return true;
     }
@@ -101,7 +108,7 @@ final class WorkloadSource implements RequestSource {
         Requests.copy(request, session.getRequestEncoder()).firstOrderId(firstOrderId);
         boolean isListed = symbolIndex >= 0 && symbolIndex < listings.size();
         int partition = isListed ? listings.get(symbolIndex).partition() : NodeConfig.NO_PARTITION;
-        session.sendRequest(row.getLong(TIME_OFFSET), partition, tag);
+        session.sendRequest(row.getLong(TIME_OFFSET), partition, tag, attributes);
         hasRow = false;
         return true;
     }

@@ -119,7 +119,7 @@ final class WorkloadTraffic implements Traffic {
                 WorkloadSource source = sourcesBySession[reader.getSession()];
                 while (source != null
                         && !closed
-                        && !source.offerRow(timeNs, reader.getSession(), reader.getRequest())) {
+                        && !source.offerRow(timeNs, reader.getSession(), reader.getRequest(), reader.getAttributes())) {
                     readAhead.countDown();
                     LockSupport.parkNanos(FULL_QUEUE_PARK_NS);
                 }

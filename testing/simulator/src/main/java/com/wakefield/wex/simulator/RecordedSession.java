@@ -10,6 +10,7 @@ import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.Requests;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.OrderRequestEncoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
@@ -72,10 +73,11 @@ final class RecordedSession implements SessionListener {
     }
 
     void send(RequestDecoder request) {
-        Requests.copy(request, new RequestEncoder().wrap(sentRequest, 0)).requestId(session.send(request));
+        Attributes attributes = RequestGenerator.getAttributes(request);
+        Requests.copy(request, new RequestEncoder().wrap(sentRequest, 0)).requestId(session.send(request, attributes));
         RequestDecoder sent = new RequestDecoder().wrap(sentRequest, 0);
         RunLog.trace(history.getName(), sent);
-        history.getWriter().recordRequest(sessionNumber, sent, clock.getWallClockNs());
+        history.getWriter().recordRequest(sessionNumber, sent, attributes, clock.getWallClockNs());
         int frameLength = Frame.HEADER_LENGTH + OrderRequestEncoder.BLOCK_LENGTH;
         int maxBacklogCount = simulation.getNetwork().getSocketBufferBytes() / frameLength / 2;
         history.getWriter().recordFlush(MAX_TRANSIT_NS, maxBacklogCount, clock.getWallClockNs());

@@ -4,6 +4,10 @@ import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.attribute.Attribute;
+import com.wakefield.wex.protocol.attribute.Attributes;
+import com.wakefield.wex.protocol.attribute.Capacity;
+import com.wakefield.wex.protocol.attribute.ShortSale;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.OrderType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
@@ -12,6 +16,7 @@ import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -33,6 +38,21 @@ final class RequestGenerator {
         this.symbols = listings.stream()
                 .map(listing -> Symbols.encode(listing.symbol()))
                 .toList();
+    }
+
+    /** Gives a third of the enters attributes. They follow from the order's fields, so that a retry has the same. */
+    static Attributes getAttributes(RequestDecoder request) {
+        if (request.action() != Action.ENTER || request.orderId() % 3 != 0) {
+            return Attributes.NONE;
+        }
+        RandomGenerator random = new SplittableRandom(request.orderId() ^ request.price());
+        boolean mayBeShort = request.side() == Side.SELL;
+        return Attributes.NONE
+                .withShortSale(mayBeShort ? Choices.pick(random, List.of(ShortSale.values())) : ShortSale.NONE)
+                .withCapacity(Choices.pick(random, List.of(Capacity.values())))
+                .withAccount(Choices.pick(
+                        random, List.of("", "A", "FUND 7", "9".repeat(Attribute.ACCOUNT.getMaxLength()))))
+                .withTag(random.nextBoolean() ? "" : "tag-" + request.orderId());
     }
 
     RequestDecoder createLimitOrder(long symbol, Side side, int quantity, int price, TimeInForce timeInForce) {

@@ -58,9 +58,9 @@ final class FixFuzzTarget implements FuzzTarget {
 
     /** Each # becomes the number of the input, so that its ClOrdIDs are new. */
     private static final String SAMPLE_LINES = """
-            D|50=desk|11=a#|55=ACME|54=1|38=100|40=2|44=10|18=6|453=1|448=A|802=1|523=b|354=3|355=a|b
-            G|11=b#|41=a#|55=ACME|54=1|38=50|40=2|44=10.01|5005=0
-            D|97=Y|11=c#|55=ACME|54=2|38=20|40=1|59=3|60=20300101-00:00:00.000
+            D|50=desk|11=a#|1=A1|55=ACME|54=1|38=100|40=2|44=10|18=6|453=1|448=A|802=1|523=b|354=3|355=a|b
+            G|11=b#|41=a#|55=ACME|54=1|38=50|40=2|44=10.01|5005=0|1=A1
+            D|97=Y|11=c#|55=ACME|54=5|1=A1|528=A|526=T|38=20|40=1|59=3|60=20300101-00:00:00.000
             H|11=a#|55=ACME|65=B|54=1|790=query
             F|11=d#|41=b#
             q|11=e#|530=7
@@ -186,7 +186,7 @@ final class FixFuzzTarget implements FuzzTarget {
         }
 
         void logOn() {
-            sendLines("A|98=0|108=30|141=Y|554=" + credentials.password());
+            sendLines("A|98=0|108=30|141=Y|5007=Y|554=" + credentials.password());
             waitForText("\00135=A\001");
         }
 

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Sends each input on a new connection to one port of a running exchange. Its first byte holds flags. An exchange takes
@@ -37,7 +38,10 @@ final class PortFuzzTarget implements FuzzTarget {
 
     @Override
     public List<byte[]> createSeeds() {
-        byte[] messages = Frames.concatenate(SampleMessages.createClientMessages(service));
+        byte[] messages = Frames.concatenate(Stream.concat(
+                        SampleMessages.createClientMessages(service).stream(),
+                        SampleMessages.createOrdersWithAttributes(service).stream())
+                .toList());
         List<byte[]> seeds = new ArrayList<>();
         seeds.add(FuzzTarget.createSeed(0, probed.encodeLogin(service)));
         seeds.add(FuzzTarget.createSeed(AUTHENTICATE_FLAG, messages));

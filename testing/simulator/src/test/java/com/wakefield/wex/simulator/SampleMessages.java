@@ -9,6 +9,9 @@ import com.wakefield.wex.client.feed.BookCodec;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.attribute.Attributes;
+import com.wakefield.wex.protocol.attribute.Capacity;
+import com.wakefield.wex.protocol.attribute.ShortSale;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.AppendAckEncoder;
 import com.wakefield.wex.protocol.codec.AppendEncoder;
@@ -30,12 +33,15 @@ import com.wakefield.wex.protocol.codec.LoginRejectedEncoder;
 import com.wakefield.wex.protocol.codec.OpenFeedEncoder;
 import com.wakefield.wex.protocol.codec.OpenLinkEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
+import com.wakefield.wex.protocol.codec.OrderRequestEncoder;
 import com.wakefield.wex.protocol.codec.PeerStatusEncoder;
 import com.wakefield.wex.protocol.codec.RepairRequestEncoder;
 import com.wakefield.wex.protocol.codec.RepairResponseEncoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.RequestEncoder;
+import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.SnapshotChunkEncoder;
 import com.wakefield.wex.protocol.codec.SnapshotRequestEncoder;
 import com.wakefield.wex.protocol.codec.StreamOpenedEncoder;
@@ -58,6 +64,12 @@ import org.agrona.DirectBuffer;
 final class SampleMessages {
     static final long SYMBOL = Symbols.encode("ACME");
 
+    private static final Attributes ORDER_ATTRIBUTES = Attributes.NONE
+            .withShortSale(ShortSale.SHORT)
+            .withCapacity(Capacity.AGENCY)
+            .withAccount("A1")
+            .withTag("T");
+
     private SampleMessages() {}
 
     /** Returns what a client of {@code service} may send after it has authenticated. */
@@ -73,6 +85,21 @@ final class SampleMessages {
                         .map(SampleMessages::encodeWebSocketText)
                         .toList();
             default -> throw new IllegalArgumentException("the simulator has no " + service + " port");
+        };
+    }
+
+    /** Returns orders with attributes that may follow {@link #createClientMessages}. */
+    static List<byte[]> createOrdersWithAttributes(Service service) {
+        byte[] payload = ORDER_ATTRIBUTES.toByteArray();
+        return switch (service) {
+            case ORDER ->
+                List.of(encode(new OrderRequestEncoder(), message -> encodeShortSale(message.request()), payload));
+            case LINK ->
+                List.of(encode(
+                        new OrderInputEncoder(),
+                        input -> encodeShortSale(input.session(2).loginNumber(1).request()),
+                        payload));
+            default -> List.of();
         };
     }
 
@@ -96,7 +123,8 @@ final class SampleMessages {
                                 .session(1)
                                 .reportSequence(1)
                                 .requestId(1)
-                                .orderId(1)),
+                                .orderId(1),
+                        ORDER_ATTRIBUTES.toByteArray()),
                 encode(
                         new ReportEncoder(),
                         report ->
@@ -170,6 +198,16 @@ final class SampleMessages {
                 Frames.encodeRequest(Action.REPLACE, 2, 1, SYMBOL),
                 Frames.encodeRequest(Action.CANCEL, 3, 1, SYMBOL),
                 Frames.encodeRequest(Action.MASS_CANCEL, 4, 0, Symbols.ALL));
+    }
+
+    private static void encodeShortSale(RequestEncoder request) {
+        request.action(Action.ENTER)
+                .requestId(5)
+                .orderId(5)
+                .symbol(SYMBOL)
+                .side(Side.SELL)
+                .quantity(1)
+                .price(RequestGenerator.MID_PRICE);
     }
 
     private static List<byte[]> createSubscriberMessages() {

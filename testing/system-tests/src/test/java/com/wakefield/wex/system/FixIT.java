@@ -35,6 +35,7 @@ import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -119,6 +120,42 @@ class FixIT extends SystemTestBase {
                 assertThat(member.getRejectsAndResets()).isEmpty();
             }
         }
+    }
+
+    @Test
+    void shouldCarryAttributesFromQuickFixAndTheCommandLineToReportsTheJournalAndTheTradeFile() throws ConfigError {
+        runWex(START_COMMAND + allocatePorts());
+        try (QuickFixMember seller = logOn("fix-1")) {
+            seller.addOrderFields(Map.of(1, "=1+1", 528, "R", 526, "desk 4"));
+            seller.sendOrderUntilNotBusy("offer", Side.SELL_SHORT, 100);
+
+            String fill =
+                    runWex("order enter --dir D --session 2 buy 30 ACME 10 --capacity agency --account B-2 --tag t");
+
+            WexProcess.waitUntil("the fill", () -> countReports(seller, ExecType.TRADE) == 1);
+            assertThat(seller.getReports().get(1).toString().split("\001"))
+                    .contains("54=5", "1==1+1", "528=R", "526=desk 4", "382=1", "375=member-2");
+            assertThat(seller.getRejectsAndResets()).isEmpty();
+            assertThat(fill).contains(" capacity=agency account=B-2 tag=t contra_member=member-1\n");
+        }
+        startWex("order enter --dir D buy 1 ACME 10 --short-sale short").expectFailure("rejected: invalid-side");
+        startWex("order enter --dir D buy 1 ACME 10 --account " + "9".repeat(33))
+                .expectFailure("expected 1 to 32");
+
+        runWex("admin close --dir D");
+
+        List<String> trades = TextFiles.read(
+                        workingDirectory.resolve("D/days/" + loadConfig().tradingDay() + "/trades.csv"))
+                .lines()
+                .toList();
+        assertThat(trades.get(0))
+                .endsWith(",sell_exchange_order_id,buy_short_sale,buy_capacity,buy_account,buy_tag,"
+                        + "sell_short_sale,sell_capacity,sell_account,sell_tag");
+        assertThat(trades.get(1)).endsWith(",,agency,B-2,t,short,riskless-principal,'=1+1,desk 4");
+        assertThat(runWex("journal dump --dir D --name "
+                        + findPrimary("replica").get(0).get("name").asText()))
+                .contains(" short_sale=short capacity=riskless-principal account==1+1 tag=\"desk 4\"\n")
+                .contains("member-name session=2 member=member-2\n");
     }
 
     @Test

@@ -39,6 +39,29 @@ class LoadIT extends SystemTestBase {
                 .isPositive();
     }
 
+    @Test
+    void shouldSendAndExportTheAttributesOfAWorkload() throws IOException {
+        // On a crowded host, any single order can get BUSY.
+        String rows = LongStream.rangeClosed(1, 40)
+                .mapToObj(orderId -> (orderId - 1) * 50_000 + "," + (1 + orderId % 2) + ",enter," + orderId + ",,ACME,"
+                        + (orderId % 2 == 0
+                                ? "buy,1,10.00,day,,,,\n"
+                                : "sell,1,10.00,day,exempt,principal,'-1,\"a,b\"\n"))
+                .collect(joining());
+        String orders = ORDERS_HEADER.replace("\n", ",short_sale,capacity,account,tag\n") + rows;
+        writeWorkload("W", "");
+        TextFiles.write(workingDirectory.resolve("W/orders.csv"), orders);
+        createCluster("--symbols W/symbols.csv");
+
+        runWex("load --dir D --workload W --output O --no-warm-up");
+        runWex("history export O --attributes");
+
+        assertThat(workingDirectory.resolve("O/orders.csv")).hasContent(orders);
+        assertThat(TextFiles.read(workingDirectory.resolve("O/reports.csv")))
+                .containsPattern("\n2,filled,.*,exempt,principal,'-1,\"a,b\",member-1\n")
+                .containsPattern("\n1,filled,.*,,,,,member-2\n");
+    }
+
     private void writeWorkload(String name, String rows) throws IOException {
         Path directory = Files.createDirectory(workingDirectory.resolve(name));
         TextFiles.write(directory.resolve("symbols.csv"), "symbol,reference_price\nACME,10\n");

@@ -11,6 +11,8 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import quickfix.ApplicationAdapter;
@@ -50,6 +52,7 @@ final class QuickFixMember extends ApplicationAdapter implements AutoCloseable {
 
     private final List<Message> reports = new CopyOnWriteArrayList<>();
     private final List<Message> rejectsAndResets = new CopyOnWriteArrayList<>();
+    private final Map<Integer, String> orderFields = new ConcurrentHashMap<>();
     private final SocketInitiator initiator;
     private final Session session;
 
@@ -100,6 +103,15 @@ final class QuickFixMember extends ApplicationAdapter implements AutoCloseable {
         return session.getExpectedSenderNum() - 1;
     }
 
+    /** Adds {@code fields}, by tag, to each later order. */
+    void addOrderFields(Map<Integer, String> fields) {
+        orderFields.putAll(fields);
+    }
+
+    List<Message> getReports() {
+        return reports;
+    }
+
     /** Sends a limit order for ACME at $10. While disconnected, the engine stores it for a resend. */
     void sendOrder(String clOrdId, char side, int quantity) {
         NewOrderSingle order = new NewOrderSingle(
@@ -107,6 +119,7 @@ final class QuickFixMember extends ApplicationAdapter implements AutoCloseable {
         order.set(new Symbol("ACME"));
         order.set(new OrderQty(quantity));
         order.set(new Price(10));
+        orderFields.forEach(order::setString);
         session.send(order);
     }
 

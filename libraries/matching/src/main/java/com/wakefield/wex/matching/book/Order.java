@@ -12,14 +12,14 @@ import org.agrona.UnsafeApi;
  *      8     8  {@link OrderList} links of the level
  *     16     8  {@link OrderList} links of the session's orders in this symbol
  *     24     8  first client order ID
- *     32     8  latest client order ID
+ *     32     8  latest client order ID, or the address of the {@link OrderExtensions} record that has it
  *     40     8  exchange order ID
  *     48     4  open quantity
  *     52     4  filled quantity
  *     56     4  listing index of the symbol
  *     60     2  session
  *     62     1  side, as on the wire
- *     63     1  flags, as on the wire
+ *     63     1  flags, as on the wire; bit 7: the order has an extension
  * </pre>
  */
 public final class Order {
@@ -38,6 +38,7 @@ public final class Order {
     private static final int SESSION_OFFSET = 60;
     private static final int SIDE_OFFSET = 62;
     private static final int FLAGS_OFFSET = 63;
+    private static final int EXTENSION_FLAG = 0x80;
 
     private Order() {}
 
@@ -47,7 +48,7 @@ public final class Order {
         UnsafeApi.putInt(order + LISTING_INDEX_OFFSET, listingIndex);
         UnsafeApi.putChar(order + SESSION_OFFSET, (char) session);
         UnsafeApi.putByte(order + SIDE_OFFSET, (byte) side);
-        UnsafeApi.putByte(order + FLAGS_OFFSET, (byte) flags);
+        UnsafeApi.putByte(order + FLAGS_OFFSET, (byte) (flags & ~EXTENSION_FLAG));
     }
 
     public static long getFirstOrderId(long order) {
@@ -67,7 +68,11 @@ public final class Order {
     }
 
     public static int getFlags(long order) {
-        return UnsafeApi.getByte(order + FLAGS_OFFSET);
+        return UnsafeApi.getByte(order + FLAGS_OFFSET) & (EXTENSION_FLAG - 1);
+    }
+
+    public static boolean hasExtension(long order) {
+        return (UnsafeApi.getByte(order + FLAGS_OFFSET) & EXTENSION_FLAG) != 0;
     }
 
     public static int getPrice(long order) {
@@ -79,11 +84,11 @@ public final class Order {
     }
 
     public static long getOrderId(long order) {
-        return UnsafeApi.getLong(order + ORDER_ID_OFFSET);
+        return UnsafeApi.getLong(getOrderIdAddress(order));
     }
 
     public static void setOrderId(long order, long orderId) {
-        UnsafeApi.putLong(order + ORDER_ID_OFFSET, orderId);
+        UnsafeApi.putLong(getOrderIdAddress(order), orderId);
     }
 
     public static long getExchangeOrderId(long order) {
@@ -108,5 +113,18 @@ public final class Order {
 
     public static void setFilledQuantity(long order, int quantity) {
         UnsafeApi.putInt(order + FILLED_QUANTITY_OFFSET, quantity);
+    }
+
+    static long getExtension(long order) {
+        return UnsafeApi.getLong(order + ORDER_ID_OFFSET);
+    }
+
+    static void setExtension(long order, long extension) {
+        UnsafeApi.putLong(order + ORDER_ID_OFFSET, extension);
+        UnsafeApi.putByte(order + FLAGS_OFFSET, (byte) (getFlags(order) | EXTENSION_FLAG));
+    }
+
+    private static long getOrderIdAddress(long order) {
+        return hasExtension(order) ? getExtension(order) + OrderExtensions.ORDER_ID_OFFSET : order + ORDER_ID_OFFSET;
     }
 }

@@ -7,13 +7,17 @@ import com.wakefield.wex.matching.OrderBook;
 import com.wakefield.wex.matching.Session;
 import com.wakefield.wex.matching.book.Book;
 import com.wakefield.wex.matching.book.Order;
+import com.wakefield.wex.matching.book.OrderExtensions;
 import com.wakefield.wex.matching.book.OrderList;
 import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.attribute.AttributeDecoder;
 import com.wakefield.wex.protocol.codec.Side;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
+import org.agrona.UnsafeApi;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The sessions and their open orders.
@@ -30,7 +34,14 @@ final class OrdersSection implements SnapshotSection {
     /** The price of an order that has been read but not yet queued. */
     private static final int UNQUEUED_PRICE = 0;
 
+    /** In the flags of an order, from format 5: a length byte and its attributes follow it. */
+    private static final int ATTRIBUTES_FLAG = 0x80;
+
+    private static final int ATTRIBUTES_FORMAT_VERSION = 5;
+
     private final MarketState state;
+    private final UnsafeBuffer attributesBuffer = new UnsafeBuffer(new byte[1 << Byte.SIZE]);
+    private final AttributeDecoder attributes = new AttributeDecoder();
 
     OrdersSection(MarketState state) {
         this.state = state;
@@ -49,7 +60,7 @@ final class OrdersSection implements SnapshotSection {
     @Override
     public void read(DataInput input, int formatVersion) throws IOException {
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            readSession(input);
+            readSession(input, formatVersion);
         }
         readQueues(input);
     }
@@ -71,29 +82,40 @@ final class OrdersSection implements SnapshotSection {
         }
     }
 
-    private void readSession(DataInput input) throws IOException {
+    private void readSession(DataInput input, int formatVersion) throws IOException {
         Session session = state.findOrAddSession(input.readUnsignedShort());
         session.loginNumber = input.readInt();
         session.loginToken = input.readLong();
         session.highestOrderId = input.readLong();
         session.lastReportSequence = input.readLong();
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            readOrder(input, session);
+            readOrder(input, session, formatVersion);
         }
     }
 
-    private static void writeOrder(DataOutput output, long order) throws IOException {
+    private void writeOrder(DataOutput output, long order) throws IOException {
         output.writeInt(Order.getListingIndex(order));
         output.writeLong(Order.getFirstOrderId(order));
         output.writeByte(Order.getSide(order));
-        output.writeByte(Order.getFlags(order));
+        output.writeByte(Order.getFlags(order) | (Order.hasExtension(order) ? ATTRIBUTES_FLAG : 0));
         output.writeLong(Order.getOrderId(order));
         output.writeLong(Order.getExchangeOrderId(order));
         output.writeInt(Order.getOpenQuantity(order));
         output.writeInt(Order.getFilledQuantity(order));
+        if (Order.hasExtension(order)) {
+            int length = OrderExtensions.getAttributesLength(order);
+            UnsafeApi.copyMemory(
+                    null,
+                    OrderExtensions.getAttributesAddress(order),
+                    attributesBuffer.byteArray(),
+                    attributesBuffer.addressOffset(),
+                    length);
+            output.writeByte(length);
+            output.write(attributesBuffer.byteArray(), 0, length);
+        }
     }
 
-    private void readOrder(DataInput input, Session session) throws IOException {
+    private void readOrder(DataInput input, Session session, int formatVersion) throws IOException {
         int listingIndex = input.readInt();
         if (listingIndex < 0 || listingIndex >= state.books.size()) {
             throw new IOException("snapshot has an order with unknown listing index " + listingIndex);
@@ -109,8 +131,20 @@ final class OrdersSection implements SnapshotSection {
         Order.setOpenQuantity(order, input.readInt());
         Order.setFilledQuantity(order, input.readInt());
         Order.setPrice(order, UNQUEUED_PRICE);
+        if (formatVersion >= ATTRIBUTES_FORMAT_VERSION && (flags & ATTRIBUTES_FLAG) != 0) {
+            readAttributes(input, order);
+        }
         state.orderIndex.reserveCapacity(state.orderIndex.getOrderCount() + 1);
         state.registerOrder(session, state.orderIndex.getBucket(order), handle, order);
+    }
+
+    private void readAttributes(DataInput input, long order) throws IOException {
+        int length = input.readUnsignedByte();
+        input.readFully(attributesBuffer.byteArray(), 0, length);
+        if (!attributes.wrap(attributesBuffer, 0, length).isValidForOrder()) {
+            throw new IOException("snapshot has invalid attributes for order " + Order.getFirstOrderId(order));
+        }
+        state.extensions.addExtension(order, attributes);
     }
 
     private void writeQueues(DataOutput output) throws IOException {

@@ -26,7 +26,8 @@ public final class SnapshotCodec {
                 new Entry(2, new OrdersSection(state)),
                 new Entry(2, new MassCancelsSection(state)),
                 new Entry(2, new RestrictionsSection(state)),
-                new Entry(3, new LimitsSection(state)));
+                new Entry(3, new LimitsSection(state)),
+                new Entry(5, new MemberNamesSection(state)));
     }
 
     public void write(DataOutput output) throws IOException {

@@ -22,7 +22,7 @@ public final class MessageFormatter {
     private final FixSessionMessageDecoder sessionMessage = new FixSessionMessageDecoder();
 
     /** The receiver of a message. */
-    public record Target(String compId, boolean isDropCopy) {}
+    public record Target(String compId, boolean isDropCopy, boolean readsContraMember) {}
 
     public MessageFormatter(Clock clock) {
         this.clock = clock;
@@ -44,7 +44,7 @@ public final class MessageFormatter {
         if (stored.getType() == FixOrderMessageDecoder.TEMPLATE_ID) {
             char msgType = (char) stored.decode(orderMessage).msgType();
             startMessage(msgType, target, msgSeqNum, origSendingTimeNs, possResend);
-            orderFormatter.addBody(orderMessage);
+            orderFormatter.addBody(orderMessage, target.readsContraMember());
             if (target.isDropCopy()) {
                 writer.addBoolean(FIX44Tags.CopyMsgIndicator, true);
             }

@@ -11,6 +11,7 @@ import com.wakefield.wex.fix.dictionary.FieldDefinition;
 import com.wakefield.wex.fix.dictionary.FixDictionary;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.attribute.AttributeDecoder;
 import com.wakefield.wex.protocol.codec.FixOrderDecoder;
 import com.wakefield.wex.protocol.codec.FixOrderMessageDecoder;
 import com.wakefield.wex.protocol.codec.Reason;
@@ -26,12 +27,13 @@ final class OrderMessageFormatter {
             "MinQty, MaxFloor and any ExecInst other than 6 are not supported";
 
     private final MessageWriter writer;
+    private final AttributeDecoder attributes = new AttributeDecoder();
 
     OrderMessageFormatter(MessageWriter writer) {
         this.writer = writer;
     }
 
-    void addBody(FixOrderMessageDecoder stored) {
+    void addBody(FixOrderMessageDecoder stored, boolean includesContraMember) {
         FixOrderDecoder order = stored.order();
         if (order.firstExchangeOrderId() == 0) {
             writer.addString(FIX44Tags.OrderID, NO_ORDER_ID);
@@ -55,12 +57,23 @@ final class OrderMessageFormatter {
             case FIX44MsgTypes.OrderCancelReject -> addCancelReject(stored, order);
             default -> addMassCancelReport(stored, order);
         }
+        if (!attributes.wrap(stored).isEmpty()) {
+            addAttributes(stored.msgType(), includesContraMember);
+        }
         writer.addTimestamp(FIX44Tags.TransactTime, stored.transactNs());
         if (stored.reason() != 0) {
             addReasonText(stored.reason(), (int) stored.matchId());
             writer.addInteger(WexTags.REASON_CODE, stored.reason());
         }
         addUnlessZero(WexTags.QUEUED_MICROS, stored.queuedUs());
+    }
+
+    private void addAttributes(byte msgType, boolean includesContraMember) {
+        if (msgType == FIX44MsgTypes.ExecutionReport) {
+            AttributeFields.addReportFields(writer, attributes, includesContraMember);
+        } else if (msgType == FIX44MsgTypes.OrderCancelReject) {
+            AttributeFields.addCancelRejectFields(writer, attributes);
+        }
     }
 
     private void addReasonText(short reason, int refusedTag) {

@@ -10,6 +10,9 @@ import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.attribute.Attribute;
+import com.wakefield.wex.protocol.attribute.Attributes;
+import com.wakefield.wex.protocol.attribute.ShortSale;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.FixAliasInputEncoder;
 import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;
@@ -43,7 +46,7 @@ public final class RequestParser {
     private static final String COMMON_STOCK_CFI_PREFIX = "ES";
 
     private final FixRequestInputEncoder input = new FixRequestInputEncoder();
-    private final UnsafeBuffer frame = Frame.allocate(input);
+    private final UnsafeBuffer frame = Frame.allocateWithRoom(input, Attributes.MAX_ORDER_LENGTH);
     private final FixRequestInputDecoder parsed = new Frame().wrap(frame, 0).decode(new FixRequestInputDecoder());
     private final RequestEncoder request = input.request();
     private final byte[] identifier = new byte[FixRequestInputEncoder.clOrdIdLength()];
@@ -85,6 +88,7 @@ public final class RequestParser {
     public DirectBuffer parse(
             Fields fields, int session, int refusedTag, boolean busy, LongPredicate isReplayed, long logonTimeMs) {
         char msgType = fields.getMsgType();
+        Attributes.NONE.setAsPayload(input);
         frame.setMemory(Frame.HEADER_LENGTH, FixRequestInputEncoder.BLOCK_LENGTH, (byte) 0);
         input.msgType((byte) msgType)
                 .session(session)
@@ -173,6 +177,28 @@ public final class RequestParser {
             default -> refuse(Reason.INVALID_ORDER_TYPE, FIX44Tags.OrdType);
         }
         parseTimeInForce(fields);
+        parseAttributes(fields, action, side);
+    }
+
+    /** The attributes of a replace are only compared with its order's. */
+    private void parseAttributes(Fields fields, Action action, char side) {
+        int offset = input.limit();
+        ShortSale shortSale = AttributeFields.getShortSale(side);
+        if (shortSale != ShortSale.NONE) {
+            offset += Attribute.SHORT_SALE.encode(shortSale.getValue(), frame, offset);
+        }
+        for (Attribute attribute : AttributeFields.ORDER_ATTRIBUTES) {
+            int tag = AttributeFields.getTag(attribute);
+            if (!fields.hasField(tag) || (attribute == Attribute.TAG && action == Action.REPLACE)) {
+                continue;
+            }
+            if (attribute.isValid(fields.getValue(tag))) {
+                offset += attribute.encode(fields.getValue(tag), frame, offset);
+            } else {
+                refuse(Reason.INVALID_ATTRIBUTE, tag);
+            }
+        }
+        Frame.encode(input, frame, 0, offset - input.limit());
     }
 
     private void parseTimeInForce(Fields fields) {

@@ -8,6 +8,7 @@ public final class WexTags {
     public static final int NATIVE_ORDER_ID = 5004;
     public static final int SELF_TRADE_PREVENTION = 5005;
     public static final int CANCEL_ON_DISCONNECT_MS = 5006;
+    public static final int REPORT_CONTRA_MEMBER = 5007;
 
     private WexTags() {}
 }

@@ -139,7 +139,7 @@ final class FixConnection implements ByteConnection.Handler, MessageReader.Liste
         recordRefusal(cause);
         Frame logout = SessionMessages.createLogonRefusal(cause);
         session.sendLogonReply(logout, msgSeqNum -> {
-            MessageFormatter.Target target = new MessageFormatter.Target(senderCompId, false);
+            MessageFormatter.Target target = new MessageFormatter.Target(senderCompId, false, false);
             transport.append(
                     server.getFormatter().format(target, msgSeqNum, logout, MessageFormatter.NOT_RESENT, false));
             transport.flush();

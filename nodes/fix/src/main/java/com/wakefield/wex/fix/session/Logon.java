@@ -20,7 +20,8 @@ record Logon(
         int heartBtInt,
         boolean resetsSeqNum,
         long nextExpectedSeqNum,
-        int cancelOnDisconnectMs) {
+        int cancelOnDisconnectMs,
+        boolean readsContraMember) {
     private static final int MAX_HEART_BT_INT = 3_600;
 
     /** No message of the exchange is longer. */
@@ -47,7 +48,8 @@ record Logon(
                 resetsSeqNum,
                 getOptionalInteger(fields, FIX44Tags.NextExpectedMsgSeqNum, resetsSeqNum ? 1 : Long.MAX_VALUE),
                 (int) getOptionalInteger(
-                        fields, WexTags.CANCEL_ON_DISCONNECT_MS, CancelOnDisconnect.MAX_GRACE_PERIOD_MS));
+                        fields, WexTags.CANCEL_ON_DISCONNECT_MS, CancelOnDisconnect.MAX_GRACE_PERIOD_MS),
+                fields.isSet(WexTags.REPORT_CONTRA_MEMBER));
     }
 
     private static long getOptionalInteger(Fields fields, int tag, long max) {

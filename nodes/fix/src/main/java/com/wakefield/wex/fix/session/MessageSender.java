@@ -32,9 +32,9 @@ final class MessageSender {
     private final ActiveSession session;
     private final FixTransport transport;
     private final MessageFormatter formatter;
-    private final MessageFormatter.Target target;
     private final Timer retryTimer;
     private final Frame message = new Frame();
+    private MessageFormatter.Target target;
     private @Nullable StoredMessageReader reader;
     private long nextSeqNum;
     private long nextExpectedSeqNum;
@@ -58,9 +58,13 @@ final class MessageSender {
         this.transport = transport;
         this.formatter = server.getFormatter();
         this.target = new MessageFormatter.Target(
-                account.credentials().username(), !account.protocol().isTrading());
+                account.credentials().username(), !account.protocol().isTrading(), false);
         this.retryTimer = loop.createTimer(this::schedule);
         this.logonDeadlineNs = loop.getNowNs() + MAX_LOGON_DELAY_NS;
+    }
+
+    void setReadsContraMember(boolean readsContraMember) {
+        target = new MessageFormatter.Target(target.compId(), target.isDropCopy(), readsContraMember);
     }
 
     long getLastSentNs() {

@@ -13,6 +13,7 @@ import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.FixPartitionMassCancelEncoder;
 import com.wakefield.wex.protocol.codec.FixSymbolRouteDecoder;
@@ -165,7 +166,7 @@ final class NativeLink implements ConnectionHandler {
     }
 
     /** {@code queuedUs} is how long an order has waited in this shard. */
-    void send(RequestDecoder request, int firstLoginNumber, int queuedUs) {
+    void send(RequestDecoder request, Attributes attributes, int firstLoginNumber, int queuedUs) {
         if (Requests.isCancel(request.action())) {
             lastCancelRequestId = request.requestId();
             watchdog.onCancelSent();
@@ -180,10 +181,11 @@ final class NativeLink implements ConnectionHandler {
         }
         if (loggedIn) {
             requireNonNull(connection)
-                    .append(requestEncoder)
+                    .append(requestEncoder, attributes.getLength())
                     .firstLoginNumber(firstLoginNumber)
                     .queuedUs(queuedUs);
             Requests.copy(request, requestEncoder.request());
+            attributes.copyTo(requestEncoder.buffer(), requestEncoder.limit());
         }
     }
 
@@ -332,7 +334,7 @@ final class NativeLink implements ConnectionHandler {
         firstRequestId = state.getNextRequestId();
         state.forEachPendingRequest((request, firstLoginNumber) -> {
             if (Requests.isCancel(request.action())) {
-                send(request, firstLoginNumber, 0);
+                send(request, Attributes.NONE, firstLoginNumber, 0);
             } else {
                 lostOrders.add(request);
             }

@@ -88,6 +88,7 @@ final class SessionProtocol {
 
     void onLogon(Logon logon) {
         LOG.info("{} logged on with MsgSeqNum {}", account.credentials(), logon.msgSeqNum());
+        sender.setReadsContraMember(logon.readsContraMember());
         boolean isInSequence = logon.resetsSeqNum() || logon.msgSeqNum() == session.getNextInboundSeqNum();
         if (isInSequence) {
             session.setNextInboundSeqNum(logon.msgSeqNum() + 1);

@@ -17,6 +17,7 @@ import com.wakefield.wex.fix.state.FixState;
 import com.wakefield.wex.fix.state.SessionState;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Requests;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.AppendAckDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.replication.Replica;
@@ -198,7 +199,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     }
 
     @Override
-    public void onRequest(SessionState session, RequestDecoder request, int firstLoginNumber) {
+    public void onRequest(SessionState session, RequestDecoder request, Attributes attributes, int firstLoginNumber) {
         ActiveSession active = sessions.get(session.getSession());
         long queuedNs = Requests.isCancel(request.action()) ? 0 : admission.measureSavedOrder();
         int queuedUs = Requests.toQueuedUs(queuedNs);
@@ -208,7 +209,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
             expiredOrders.addLong(queuedUs);
             counters.localBusyCount++;
         } else if (active != null) {
-            active.getLink().send(request, firstLoginNumber, queuedUs);
+            active.getLink().send(request, attributes, firstLoginNumber, queuedUs);
         }
     }
 

@@ -11,6 +11,7 @@ import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.FixAccountInputDecoder;
 import com.wakefield.wex.protocol.codec.FixAliasInputDecoder;
 import com.wakefield.wex.protocol.codec.FixCaughtUpInputDecoder;
@@ -60,7 +61,8 @@ public final class FixState implements StateMachine {
         default void onRequestInput() {}
 
         /** {@code request} has become pending. {@code firstLoginNumber} is 0 unless it is a mass cancel. */
-        default void onRequest(SessionState session, RequestDecoder request, int firstLoginNumber) {}
+        default void onRequest(
+                SessionState session, RequestDecoder request, Attributes attributes, int firstLoginNumber) {}
 
         /** {@code request} has waited for the replay of {@code partition}, which has ended. */
         default void onPartitionMassCancel(

@@ -1,5 +1,6 @@
 package com.wakefield.wex.fix.state;
 
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import java.util.function.IntPredicate;
@@ -69,7 +70,7 @@ final class HeldCancelProcessor {
         int firstLoginNumber = session.pendingRequests.getFirstLoginNumber();
         if (session.hasReplayedDay) {
             // The partitions that have it already treat it as after a new login.
-            listener.onRequest(session, request, firstLoginNumber);
+            listener.onRequest(session, request, Attributes.NONE, firstLoginNumber);
         } else {
             session.getReplayedPartitions()
                     .filter(newPartitions)

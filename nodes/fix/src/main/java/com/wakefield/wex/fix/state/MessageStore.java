@@ -17,23 +17,33 @@ import org.agrona.concurrent.UnsafeBuffer;
  * creation time, then its frame. The newest block of slots is in memory. Each full block is one record of the output
  * log, so a resend reads only its own session's data.
  *
+ * <p>A frame with attributes continues in its block's {@link OverflowBlock}, which is a record of its own unless it is
+ * empty.
+ *
  * <p>MsgSeqNum 1 is the Logon of the last reset. The reports that the reset repeats follow, and then the later indexes.
  */
 public final class MessageStore {
     /** The offset of the frame in a slot. */
     static final int FRAME_OFFSET = Long.BYTES;
 
-    private static final int SLOT_LENGTH = FRAME_OFFSET
+    static final int SLOT_LENGTH = FRAME_OFFSET
             + Frame.HEADER_LENGTH
             + Math.max(FixOrderMessageDecoder.BLOCK_LENGTH, FixSessionMessageDecoder.BLOCK_LENGTH);
-    private static final int SLOTS_PER_BLOCK = 128;
+    /** The bytes of a frame that its slot holds. */
+    static final int MAX_SLOT_FRAME_LENGTH = SLOT_LENGTH - FRAME_OFFSET;
+
+    static final int SLOTS_PER_BLOCK = 128;
     private static final long FIRST_REPEATED_SEQ_NUM = 2;
 
     /** The length of a block, which is the payload of its record. */
     static final int BLOCK_LENGTH = SLOTS_PER_BLOCK * SLOT_LENGTH;
 
     private final UnsafeBuffer openBlock = new UnsafeBuffer(new byte[BLOCK_LENGTH]);
+    private final OverflowBlock openOverflow = new OverflowBlock();
+
+    /** An overflow block has the negated number of its block. */
     private final LongTable positionsByBlockNumber;
+
     private final Supplier<UnconfirmedReports> reportListFactory;
     private UnconfirmedReports unconfirmedReports;
     private long firstIndex = 1;
@@ -87,14 +97,32 @@ public final class MessageStore {
         return positionsByBlockNumber.get(getBlockNumber(index));
     }
 
+    DirectBuffer getOpenOverflow() {
+        return openOverflow.getBuffer();
+    }
+
+    long getOverflowPosition(long index) {
+        return positionsByBlockNumber.get(-getBlockNumber(index));
+    }
+
     /** Returns the index of the message. */
     long append(Frame message, long timestampNs, OutputAppender output, Checksum stateChecksum) {
         long index = nextIndex++;
         int offset = getSlotOffset(index);
         openBlock.putLong(offset, timestampNs);
-        openBlock.putBytes(offset + FRAME_OFFSET, message.getBuffer(), message.getOffset(), message.getLength());
+        int slotFrameLength = Math.min(message.getLength(), MAX_SLOT_FRAME_LENGTH);
+        openBlock.putBytes(offset + FRAME_OFFSET, message.getBuffer(), message.getOffset(), slotFrameLength);
         stateChecksum.update(openBlock.byteArray(), offset, SLOT_LENGTH);
+        int overflowLength = message.getLength() - slotFrameLength;
+        if (overflowLength > 0) {
+            int overflowOffset =
+                    openOverflow.add(index, message.getBuffer(), message.getOffset() + slotFrameLength, overflowLength);
+            stateChecksum.update(getOpenOverflow().byteArray(), overflowOffset, overflowLength);
+        }
         if (!isInOpenBlock(index)) {
+            if (!openOverflow.isEmpty()) {
+                positionsByBlockNumber.put(-getBlockNumber(index), openOverflow.seal(output));
+            }
             positionsByBlockNumber.put(getBlockNumber(index), output.append(openBlock, 0, BLOCK_LENGTH));
         }
         return index;
@@ -123,6 +151,7 @@ public final class MessageStore {
     void writeTo(DataOutput output) throws IOException {
         output.writeLong(nextIndex);
         output.write(openBlock.byteArray());
+        openOverflow.writeTo(output);
         positionsByBlockNumber.writeTo(output);
         output.writeLong(firstIndex);
         unconfirmedReports.writeTo(output);
@@ -131,6 +160,7 @@ public final class MessageStore {
     void readFrom(DataInput input) throws IOException {
         nextIndex = input.readLong();
         input.readFully(openBlock.byteArray());
+        openOverflow.readFrom(input);
         positionsByBlockNumber.readFrom(input);
         firstIndex = input.readLong();
         unconfirmedReports.readFrom(input);

@@ -187,6 +187,7 @@ final class OrderTable {
             alias = nextAlias;
         }
         sideIndex.removeNode(address + SIDE_NODE_OFFSET);
+        order.freeAttributes();
         arena.free(address, ORDER_LENGTH);
     }
 

@@ -6,6 +6,7 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.wakefield.wex.fix.message.SessionMessages;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.FixCopiedMessageEncoder;
 import com.wakefield.wex.protocol.codec.FixOrderDecoder;
 import com.wakefield.wex.protocol.codec.FixOrderMessageEncoder;
@@ -19,14 +20,18 @@ import org.jspecify.annotations.Nullable;
 final class Outbox {
     private final FixState state;
     private final FixOrderMessageEncoder message = new FixOrderMessageEncoder();
-    private final UnsafeBuffer buffer = Frame.allocate(message);
-    private final Frame frame = new Frame().wrap(buffer, 0);
+    private final UnsafeBuffer buffer = Frame.allocateWithRoom(message, Attributes.MAX_REPORT_LENGTH);
+    private final Frame frame = new Frame();
+    private final UnsafeBuffer exchangeAttributes =
+            new UnsafeBuffer(new byte[Attributes.MAX_REPORT_LENGTH - Attributes.MAX_ORDER_LENGTH]);
     private final FixCopiedMessageEncoder copy = new FixCopiedMessageEncoder();
     private final Frame copyFrame = new Frame().wrap(Frame.allocate(copy), 0);
     private final CRC32C entryChecksum = new CRC32C();
     private @Nullable OutputAppender output;
     private long timestampNs;
     private boolean isFill;
+    private int orderAttributesLength;
+    private int exchangeAttributesLength;
 
     Outbox(FixState state) {
         this.state = state;
@@ -46,6 +51,8 @@ final class Outbox {
     /** Starts an order message whose other fields are 0. Finish it with {@link #sendOrderMessage}. */
     FixOrderMessageEncoder startOrderMessage(char msgType, char subtype) {
         buffer.setMemory(Frame.HEADER_LENGTH, FixOrderMessageEncoder.BLOCK_LENGTH, (byte) 0);
+        orderAttributesLength = 0;
+        exchangeAttributesLength = 0;
         isFill = msgType == FIX44MsgTypes.ExecutionReport && subtype == ExecTypeValues.Trade;
         return message.msgType((byte) msgType).subtype((byte) subtype).transactNs(timestampNs);
     }
@@ -53,6 +60,16 @@ final class Outbox {
     void setOrder(Order order) {
         buffer.putBytes(
                 message.order().offset(), order.read().buffer(), order.read().offset(), FixOrderDecoder.ENCODED_LENGTH);
+        setOrderAttributes(order.getAttributes());
+    }
+
+    void setOrderAttributes(Attributes attributes) {
+        orderAttributesLength = attributes.copyTo(buffer, message.limit());
+    }
+
+    /** Adds attributes that follow the order's. Their types must ascend from those of the previous call. */
+    void addExchangeAttributes(Attributes attributes) {
+        exchangeAttributesLength += attributes.copyTo(exchangeAttributes, exchangeAttributesLength);
     }
 
     /** Returns the message's index in the session's store. */
@@ -61,7 +78,9 @@ final class Outbox {
         if (session.getMessageStore().getNextSeqNum() == 1) {
             send(session, SessionMessages.createMessage(FIX44MsgTypes.Heartbeat, ""));
         }
-        return sendReport(session, frame, isFill);
+        buffer.putBytes(message.limit() + orderAttributesLength, exchangeAttributes, 0, exchangeAttributesLength);
+        Frame.encode(message, buffer, 0, orderAttributesLength + exchangeAttributesLength);
+        return sendReport(session, frame.wrap(buffer, 0), isFill);
     }
 
     /** Sends {@code dropCopy} a message of the session of {@code report}; see FixCopiedMessage. */

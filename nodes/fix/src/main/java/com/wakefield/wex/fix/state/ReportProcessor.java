@@ -4,12 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
-import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SideValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import com.wakefield.wex.fix.message.AttributeFields;
 import com.wakefield.wex.fix.message.FixReason;
 import com.wakefield.wex.fix.message.SessionMessages;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.attribute.AttributeDecoder;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.FixOrderDecoder;
 import com.wakefield.wex.protocol.codec.FixOrderEncoder;
@@ -19,7 +20,6 @@ import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
-import com.wakefield.wex.protocol.codec.Side;
 import java.util.stream.LongStream;
 import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +29,7 @@ final class ReportProcessor {
     private final FixState state;
     private final Outbox outbox;
     private final RequestProcessor requests;
+    private final AttributeDecoder attributes = new AttributeDecoder();
 
     ReportProcessor(FixState state, Outbox outbox, RequestProcessor requests) {
         this.state = state;
@@ -157,6 +158,7 @@ final class ReportProcessor {
                 .liquidity(report.liquidityRaw())
                 .reason(report.reasonRaw())
                 .queuedUs(report.queuedUs());
+        outbox.addExchangeAttributes(attributes.wrap(report).retainExchangeAttributes());
         boolean isSideCancel = pending != null && SideCancelProcessor.isPartOfSideCancel(pending);
         if (report.reportType() == ReportType.ACCEPTED && !session.getIdentity().isDropCopy()) {
             orders.indexOrderId(order);
@@ -344,10 +346,11 @@ final class ReportProcessor {
     /** Adds an order that did not enter through this session, which is normal for a drop copy. */
     private Order addForeignOrder(OrderTable orders, ReportDecoder report) {
         Order order = orders.addOrder(report.firstOrderId());
+        order.setAttributes(attributes.wrap(report).retainOrderAttributes());
         order.update()
                 .session(report.session())
                 .symbol(report.symbol())
-                .side((byte) (report.side() == Side.BUY ? SideValues.Buy : SideValues.Sell))
+                .side((byte) AttributeFields.getSideValue(report.side(), attributes.getShortSale()))
                 .status((byte) OrdStatusValues.PendingNew);
         if (!state.getFormat().isBefore(FixFormat.V4)) {
             // The first report is no acceptance if a recovery has reopened an order that a trading session no longer

@@ -7,6 +7,7 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.TimeInForceValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import com.wakefield.wex.fix.message.AttributeFields;
 import com.wakefield.wex.fix.message.FixReason;
 import com.wakefield.wex.fix.message.WexTags;
 import com.wakefield.wex.protocol.Booleans;
@@ -14,6 +15,9 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.attribute.Attribute;
+import com.wakefield.wex.protocol.attribute.AttributeDecoder;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.FixAliasInputDecoder;
 import com.wakefield.wex.protocol.codec.FixOrderEncoder;
@@ -37,6 +41,10 @@ final class RequestProcessor {
     private final FixState state;
     private final Outbox outbox;
     private final SideCancelProcessor sideCancels;
+
+    /** Those of the input that {@link #onRequest} is applying. */
+    private final AttributeDecoder attributes = new AttributeDecoder();
+
     private final PendingRequests.DuplicateHandler duplicateHandler = this::answerDuplicate;
 
     RequestProcessor(FixState state, Outbox outbox) {
@@ -63,6 +71,7 @@ final class RequestProcessor {
             return;
         }
         session.unresolvedAliases.remove(input.buffer(), ClOrdIds.getOffset(input));
+        attributes.wrap(input);
         Action action = input.request().action();
         short reason = checkCancelFinality(session, input);
         // Busy would say that no earlier copy has taken effect.
@@ -116,7 +125,11 @@ final class RequestProcessor {
     void forwardDigestMarker(SessionState session, String clOrdId, long symbol) {
         FixRequestInputDecoder input = createOwnInput(Action.MASS_CANCEL, clOrdId);
         state.getListener()
-                .onRequest(session, session.pendingRequests.addDigestMarker(input, computeDigest(input), symbol), 0);
+                .onRequest(
+                        session,
+                        session.pendingRequests.addDigestMarker(input, computeDigest(input), symbol),
+                        Attributes.NONE,
+                        0);
     }
 
     private static FixRequestInputDecoder createOwnInput(Action action, String clOrdId) {
@@ -210,7 +223,9 @@ final class RequestProcessor {
         if (reason == FixReason.BUSY.getCode()
                 || reason == FixReason.UNVERIFIABLE_RESEND.getCode()
                 || key == ClOrdIdSet.NO_KEY) {
-            sendReject(session, input, null, reason);
+            startRejectWithTag(session, input, null, reason);
+            outbox.setOrderAttributes(attributes);
+            outbox.sendOrderMessage(session);
             return;
         }
         OrderTable orders = session.getOwnOrders();
@@ -219,6 +234,7 @@ final class RequestProcessor {
         describeRejectedOrder(input, order.update());
         ClOrdIds.copyId(input, order.update());
         order.setFlags(input.request().flags(), state.getFormat());
+        order.setAttributes(attributes);
         if (reason == NO_REASON) {
             order.update()
                     .status((byte) OrdStatusValues.PendingNew)
@@ -300,7 +316,7 @@ final class RequestProcessor {
         } else {
             session.pendingRequests.releaseCancel(
                     order.read(), session.getOwnOrders().getFirstKey(order));
-            state.getListener().onRequest(session, held.request(), 0);
+            state.getListener().onRequest(session, held.request(), Attributes.NONE, 0);
         }
     }
 
@@ -436,9 +452,14 @@ final class RequestProcessor {
     }
 
     private void sendReject(SessionState session, FixRequestInputDecoder input, @Nullable Order order, short reason) {
+        startRejectWithTag(session, input, order, reason);
+        outbox.sendOrderMessage(session);
+    }
+
+    private void startRejectWithTag(
+            SessionState session, FixRequestInputDecoder input, @Nullable Order order, short reason) {
         startReject(session, input, order, reason)
                 .matchId(reason == input.refusalReason() ? input.refusedTag() : NO_TAG);
-        outbox.sendOrderMessage(session);
     }
 
     private void forward(SessionState session, FixRequestInputDecoder input, long key, long firstOrderId, long symbol) {
@@ -448,7 +469,12 @@ final class RequestProcessor {
         if (request.action() == Action.MASS_CANCEL && !isV2()) {
             pending.setFirstLoginNumber(session.loginNumber);
         }
-        state.getListener().onRequest(session, request, pending.getFirstLoginNumber());
+        state.getListener()
+                .onRequest(
+                        session,
+                        request,
+                        request.action() == Action.ENTER ? attributes : Attributes.NONE,
+                        pending.getFirstLoginNumber());
     }
 
     private long computeDigest(FixRequestInputDecoder input) {
@@ -518,6 +544,10 @@ final class RequestProcessor {
         }
         if (replace.timeInForce() != (order.hasKnownTerms() ? order.read().timeInForce() : TimeInForceValues.Day)) {
             return FIX44Tags.TimeInForce;
+        }
+        Attribute changedAttribute = order.findChangedAttribute(attributes);
+        if (changedAttribute != null) {
+            return AttributeFields.getTag(changedAttribute);
         }
         int changedFlags =
                 order.getDifferingFlags(replace.request().flags(), state.getFormat()) & replace.statedFlags();

@@ -62,7 +62,8 @@ final class TestShard implements AutoCloseable {
         MessageStore store = getStore(session);
         MessageFormatter.Target target = new MessageFormatter.Target(
                 "s" + session,
-                requireNonNull(state.findSession(session)).getIdentity().isDropCopy());
+                requireNonNull(state.findSession(session)).getIdentity().isDropCopy(),
+                true);
         return LongStream.range(firstSeqNum, store.getNextSeqNum()).mapToObj(seqNum -> {
             Frame message = readMessage(store, store.getIndex(seqNum));
             return ISO_8859_1

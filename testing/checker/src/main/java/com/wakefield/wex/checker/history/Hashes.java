@@ -1,5 +1,7 @@
 package com.wakefield.wex.checker.history;
 
+import com.wakefield.wex.protocol.attribute.AttributeDecoder;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
@@ -18,9 +20,18 @@ public final class Hashes {
         return mixed ^ (mixed >>> 31);
     }
 
+    /** Returns {@code hash} extended by {@code attributes}, or unchanged if there are none. */
+    public static long combine(long hash, Attributes attributes) {
+        long result = hash;
+        for (int index = 0; index < attributes.getLength(); index++) {
+            result = combine(result, attributes.getBuffer().getByte(attributes.getOffset() + index));
+        }
+        return result;
+    }
+
     /** Hashes the fields that the application sets. The client library may add an order ID to a resent cancel. */
-    public static long hashRequest(RequestDecoder request) {
-        long hash = combine(0, request.requestId());
+    public static long hashRequest(RequestDecoder request, Attributes attributes) {
+        long hash = combine(combine(0, attributes), request.requestId());
         hash = combine(hash, request.action() == Action.CANCEL ? 0 : request.orderId());
         hash = combine(combine(hash, request.firstOrderId()), request.symbol());
         hash = combine(combine(hash, request.price()), request.quantity());
@@ -31,8 +42,8 @@ public final class Hashes {
     }
 
     /** Hashes the fields of a request that a FIX gateway passes on. It replaces the IDs with its own. */
-    public static long hashRequestTerms(RequestDecoder request) {
-        long hash = combine(combine(0, request.actionRaw()), request.symbol());
+    public static long hashRequestTerms(RequestDecoder request, Attributes attributes) {
+        long hash = combine(combine(combine(0, attributes), request.actionRaw()), request.symbol());
         hash = combine(combine(hash, request.price()), request.quantity());
         if (request.action() != Action.ENTER) {
             return hash;
@@ -49,7 +60,8 @@ public final class Hashes {
         // FIX amends the quantity of a replace that leaves nothing open to what has filled.
         boolean isClosingReplace = event.reportType() == ReportType.REPLACED && event.leavesQuantity() == 0;
         hash = combine(hash, isClosingReplace ? 0 : event.quantity());
-        return combine(combine(hash, event.leavesQuantity()), event.price());
+        hash = combine(combine(hash, event.leavesQuantity()), event.price());
+        return combine(hash, new AttributeDecoder().wrap(event));
     }
 
     public static long hashReport(ReportDecoder report) {
@@ -57,6 +69,6 @@ public final class Hashes {
         for (int offset = 0; offset < ReportDecoder.BLOCK_LENGTH; offset += Long.BYTES) {
             hash = combine(hash, report.buffer().getLong(report.offset() + offset, ByteOrder.LITTLE_ENDIAN));
         }
-        return hash;
+        return combine(hash, new AttributeDecoder().wrap(report));
     }
 }

@@ -29,8 +29,11 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class HistoryFormat {
     static final int MAGIC = 0x48584557;
 
-    /** Version 3 added the record types from {@link #FLUSH}, and version 4 those from {@link #STALE_MARK}. */
-    static final int VERSION = 4;
+    /**
+     * Version 3 added the record types from {@link #FLUSH}, version 4 those from {@link #STALE_MARK}, and version 5
+     * {@link #ATTRIBUTES_FLAG}.
+     */
+    static final int VERSION = 5;
 
     static final int OLDEST_VERSION = 2;
 
@@ -54,6 +57,9 @@ final class HistoryFormat {
     // A history holds only the fields that StreamOpened had in this message version.
     static final int STREAM_OPENED_VERSION = 3;
     static final int STREAM_OPENED_LENGTH = StreamOpenedDecoder.cancelOnDisconnectMsEncodingOffset();
+
+    /** In the type byte of a request or report: a length byte and its attributes follow the message. */
+    static final int ATTRIBUTES_FLAG = 0x80;
 
     static final byte REQUEST = 0;
     static final byte REPORT = 1;

@@ -1,5 +1,6 @@
 package com.wakefield.wex.checker.history;
 
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
@@ -9,7 +10,7 @@ import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
  * valid only during the call.
  */
 public interface HistoryListener {
-    default void onRequest(int session, RequestDecoder request, long timeNs) {}
+    default void onRequest(int session, RequestDecoder request, Attributes attributes, long timeNs) {}
 
     default void onFlush(long maxTransitNs, int maxBacklogCount, long timeNs) {}
 

@@ -1,7 +1,10 @@
 package com.wakefield.wex.checker.history;
 
 import com.wakefield.wex.protocol.DeltaCodec;
+import com.wakefield.wex.protocol.attribute.AttributeDecoder;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
 import java.io.IOException;
@@ -17,8 +20,14 @@ public final class HistoryReader implements AutoCloseable {
     private final String name;
     private final BlockSource source;
     private final DeltaCodec[] codecs = HistoryFormat.createCodecs();
-    private final UnsafeBuffer message = new UnsafeBuffer(new byte[HistoryFormat.MAX_MESSAGE_LENGTH]);
+    private final UnsafeBuffer message =
+            new UnsafeBuffer(new byte[HistoryFormat.MAX_MESSAGE_LENGTH + Attributes.MAX_REPORT_LENGTH]);
     private final RequestDecoder request = new RequestDecoder().wrap(message, HistoryFormat.BODY_OFFSET);
+    private final AttributeDecoder attributes = new AttributeDecoder();
+
+    /** Its frame header overwrites bytes of the message that a report does not use. */
+    private final ReportEncoder reportEncoder = new ReportEncoder().wrap(message, HistoryFormat.BODY_OFFSET);
+
     private final ReportDecoder report = new ReportDecoder()
             .wrap(message, HistoryFormat.BODY_OFFSET, ReportDecoder.BLOCK_LENGTH, ReportDecoder.SCHEMA_VERSION);
     private final StreamOpenedDecoder stream = new StreamOpenedDecoder()
@@ -44,8 +53,15 @@ public final class HistoryReader implements AutoCloseable {
             if (offset == limit) {
                 readBlock();
             }
-            type = block.getByte(offset);
+            boolean hasAttributes = (block.getByte(offset) & HistoryFormat.ATTRIBUTES_FLAG) != 0;
+            type = (byte) (Byte.toUnsignedInt(block.getByte(offset)) & ~HistoryFormat.ATTRIBUTES_FLAG);
             offset += 1 + codecs[type].decode(block, offset + 1, message, 0);
+            int attributesLength = hasAttributes ? Byte.toUnsignedInt(block.getByte(offset++)) : 0;
+            attributes.wrap(block, offset, attributesLength);
+            offset += attributesLength;
+            if (type == HistoryFormat.REPORT) {
+                attributes.setAsPayload(reportEncoder);
+            }
         }
         return type != HistoryFormat.END;
     }
@@ -74,7 +90,7 @@ public final class HistoryReader implements AutoCloseable {
         long timeNs = getTimeNs();
         int client = message.getInt(HistoryFormat.CLIENT_OFFSET, ByteOrder.LITTLE_ENDIAN);
         switch (type) {
-            case HistoryFormat.REQUEST -> listener.onRequest(client, request, timeNs);
+            case HistoryFormat.REQUEST -> listener.onRequest(client, request, attributes, timeNs);
             case HistoryFormat.REPORT -> listener.onReport(client + report.session(), report, timeNs);
             case HistoryFormat.STREAM_OPENED -> listener.onStreamOpened(client, stream, timeNs);
             case HistoryFormat.FIX_MESSAGE ->

@@ -1,6 +1,8 @@
 package com.wakefield.wex.checker.history;
 
 import com.wakefield.wex.protocol.DeltaCodec;
+import com.wakefield.wex.protocol.attribute.AttributeDecoder;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
@@ -18,6 +20,7 @@ public final class HistoryWriter implements AutoCloseable {
     private final BlockSink sink;
     private final DeltaCodec[] codecs = HistoryFormat.createCodecs();
     private final UnsafeBuffer message = new UnsafeBuffer(new byte[HistoryFormat.MAX_MESSAGE_LENGTH]);
+    private final AttributeDecoder reportAttributes = new AttributeDecoder();
     private UnsafeBuffer block;
     private int offset = HistoryFormat.HEADER_LENGTH;
     private boolean closed;
@@ -28,9 +31,9 @@ public final class HistoryWriter implements AutoCloseable {
     }
 
     /** Records a request of the application, with the request ID that it has on the wire. */
-    public void recordRequest(int session, RequestDecoder request, long intendedTimeNs) {
+    public void recordRequest(int session, RequestDecoder request, Attributes attributes, long intendedTimeNs) {
         putBody(request.buffer(), request.offset(), RequestDecoder.ENCODED_LENGTH);
-        appendRecord(HistoryFormat.REQUEST, session, intendedTimeNs);
+        appendRecord(HistoryFormat.REQUEST, session, intendedTimeNs, attributes);
     }
 
     /**
@@ -59,7 +62,11 @@ public final class HistoryWriter implements AutoCloseable {
     public void recordReport(int receivingSession, ReportDecoder report, long arrivalTimeNs) {
         putBody(report.buffer(), report.offset(), ReportDecoder.BLOCK_LENGTH);
         // The difference is almost always 0, which takes no space.
-        appendRecord(HistoryFormat.REPORT, receivingSession - report.session(), arrivalTimeNs);
+        appendRecord(
+                HistoryFormat.REPORT,
+                receivingSession - report.session(),
+                arrivalTimeNs,
+                reportAttributes.wrap(report));
     }
 
     /** Records the start or resumption of a stream, after each login. */
@@ -162,19 +169,27 @@ public final class HistoryWriter implements AutoCloseable {
     }
 
     private void appendRecord(byte type, int client, long timeNs) {
+        appendRecord(type, client, timeNs, Attributes.NONE);
+    }
+
+    private void appendRecord(byte type, int client, long timeNs, Attributes attributes) {
         if (closed) {
             throw new IllegalStateException("the history is closed");
         }
         DeltaCodec codec = codecs[type];
-        if (offset + 1 + codec.getMaxEncodedLength() > block.capacity()) {
+        if (offset + 2 + codec.getMaxEncodedLength() + attributes.getLength() > block.capacity()) {
             commitBlock();
             block = sink.claimBlock();
             offset = HistoryFormat.HEADER_LENGTH;
         }
         message.putLong(HistoryFormat.TIME_OFFSET, timeNs, ByteOrder.LITTLE_ENDIAN);
         message.putInt(HistoryFormat.CLIENT_OFFSET, client, ByteOrder.LITTLE_ENDIAN);
-        block.putByte(offset, type);
+        block.putByte(offset, attributes.isEmpty() ? type : (byte) (type | HistoryFormat.ATTRIBUTES_FLAG));
         offset += 1 + codec.encode(message, 0, block, offset + 1);
+        if (!attributes.isEmpty()) {
+            block.putByte(offset, (byte) attributes.getLength());
+            offset += 1 + attributes.copyTo(block, offset + 1);
+        }
     }
 
     private void commitBlock() {

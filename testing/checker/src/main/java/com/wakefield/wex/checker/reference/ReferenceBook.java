@@ -6,6 +6,7 @@ import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.SessionRules;
+import com.wakefield.wex.protocol.attribute.Attribute;
 import com.wakefield.wex.protocol.codec.Liquidity;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
@@ -115,11 +116,15 @@ public final class ReferenceBook {
     /** Enters an order. {@code price} is 0 for a market order. */
     public void enterOrder(
             int session, long orderId, Side side, int quantity, int price, TimeInForce timeInForce, int flags) {
-        ReferenceOrder order = new ReferenceOrder(session, orderId, side, price, quantity, flags);
+        enterOrder(new ReferenceOrder(session, orderId, side, price, quantity, flags), timeInForce);
+    }
+
+    void enterOrder(ReferenceOrder order, TimeInForce timeInForce) {
+        int price = order.price;
         order.exchangeOrderId = reporter.assignExchangeOrderId();
         symbolSequence++;
-        beginEvent(ReportType.ACCEPTED, order, quantity);
-        reporter.sendReport();
+        beginEvent(ReportType.ACCEPTED, order, order.openQuantity);
+        reporter.sendReport(order.attributes);
 
         IntPredicate acceptsPrice = getAcceptedPrices(order);
         Reason cancelReason = timeInForce == TimeInForce.FOK ? findKillReason(order, acceptsPrice) : Reason.NONE;
@@ -163,7 +168,7 @@ public final class ReferenceBook {
         }
         symbolSequence++;
         beginEvent(ReportType.REPLACED, order, totalQuantity).previousOrderId(previousOrderId);
-        reporter.sendReport();
+        reporter.sendReport(order.attributes);
 
         if (losesPriority) {
             matchOrder(order, order::acceptsPrice);
@@ -350,12 +355,17 @@ public final class ReferenceBook {
         symbolSequence++;
         long matchId = reporter.assignMatchId();
         beginEvent(ReportType.FILLED, resting, quantity).matchId(matchId).liquidity(Liquidity.ADDED);
-        reporter.sendReport();
+        sendFill(resting, incoming);
         beginEvent(ReportType.FILLED, incoming, quantity)
                 .price(resting.price)
                 .matchId(matchId)
                 .liquidity(Liquidity.REMOVED);
-        reporter.sendReport();
+        sendFill(incoming, resting);
+    }
+
+    private void sendFill(ReferenceOrder order, ReferenceOrder contraOrder) {
+        String contraMember = reporter.getSession(contraOrder.session).memberName;
+        reporter.sendReport(order.attributes.with(Attribute.CONTRA_MEMBER, contraMember));
     }
 
     private void addRestingOrder(ReferenceOrder order) {
@@ -384,7 +394,7 @@ public final class ReferenceBook {
     private void reportCanceled(ReferenceOrder order, int removedQuantity, Reason reason) {
         symbolSequence++;
         beginEvent(ReportType.CANCELED, order, removedQuantity).reason(reason);
-        reporter.sendReport();
+        reporter.sendReport(order.attributes);
     }
 
     private ReportEncoder beginEvent(ReportType type, ReferenceOrder order, int quantity) {

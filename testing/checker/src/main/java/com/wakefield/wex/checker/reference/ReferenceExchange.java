@@ -10,6 +10,8 @@ import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.SessionRules;
+import com.wakefield.wex.protocol.attribute.AttributeDecoder;
+import com.wakefield.wex.protocol.attribute.ShortSale;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.BooleanType;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
@@ -31,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReferenceExchange implements InputHandler {
     private final Reporter reporter;
     private final ReferenceMarket market;
+    private final AttributeDecoder attributes = new AttributeDecoder();
     private final OrderInputDecoder orderInput = new OrderInputDecoder();
 
     public ReferenceExchange(ReportListener listener) {
@@ -67,6 +70,7 @@ public final class ReferenceExchange implements InputHandler {
             return;
         }
         RequestDecoder request = input.request();
+        attributes.wrap(input);
         reporter.setAnswer(request.requestId(), input.queuedUs());
         boolean duplicate = isDuplicate(input, session.highestOrderId);
         if (request.action() != Action.CANCEL && !duplicate) {
@@ -133,14 +137,15 @@ public final class ReferenceExchange implements InputHandler {
         int session = input.session();
         if (request.action() == Action.ENTER) {
             if (admitOrder(input, book, request.side(), request.flags(), 0)) {
-                book.enterOrder(
+                ReferenceOrder order = new ReferenceOrder(
                         session,
                         request.orderId(),
                         request.side(),
-                        request.quantity(),
                         request.price(),
-                        request.timeInForce(),
+                        request.quantity(),
                         request.flags());
+                order.attributes = attributes.copy();
+                book.enterOrder(order, request.timeInForce());
             }
         } else if (request.action() == Action.MASS_CANCEL) {
             market.massCancels.startRequested(new MassCancel(input, List.of(book), reporter));
@@ -272,7 +277,8 @@ public final class ReferenceExchange implements InputHandler {
     }
 
     private Reason validateEnter(RequestDecoder request, ReferenceSession session) {
-        if (getSide(request) == Side.NONE) {
+        if (getSide(request) == Side.NONE
+                || (request.side() == Side.BUY && attributes.getShortSale() != ShortSale.NONE)) {
             return Reason.INVALID_SIDE;
         }
         boolean postOnly = OrderFlags.isPostOnly(request.flags());
@@ -308,7 +314,7 @@ public final class ReferenceExchange implements InputHandler {
                 .firstOrderId(request.firstOrderId())
                 .quantity(request.quantity())
                 .price(request.price());
-        reporter.sendReport();
+        reporter.sendReport(attributes);
     }
 
     private static Side getSide(RequestDecoder request) {

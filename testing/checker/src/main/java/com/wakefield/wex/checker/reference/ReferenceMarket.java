@@ -17,6 +17,7 @@ import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.MarkInputDecoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
+import com.wakefield.wex.protocol.codec.MemberNameInputDecoder;
 import com.wakefield.wex.protocol.codec.PartitionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
@@ -68,6 +69,7 @@ final class ReferenceMarket {
                 change -> Optional.ofNullable(booksBySymbol.get(change.symbol()))
                         .ifPresent(book -> book.centerPrice = change.referencePrice()));
         addHandler(new SessionRulesInputDecoder(), this::setSessionRules);
+        addHandler(new MemberNameInputDecoder(), name -> addSession(name.session()).memberName = name.member());
         addHandler(new LoginInputDecoder(), this::logIn);
         addHandler(new MarkInputDecoder(), this::recordRefusals);
         addHandler(new DisconnectInputDecoder(), this::cancelDisconnected);

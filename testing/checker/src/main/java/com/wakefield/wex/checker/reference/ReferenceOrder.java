@@ -1,5 +1,6 @@
 package com.wakefield.wex.checker.reference;
 
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Side;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,7 @@ final class ReferenceOrder {
     final long firstOrderId;
     final Side side;
     final int flags;
+    Attributes attributes = Attributes.NONE;
     long orderId;
     long exchangeOrderId;
     int price;

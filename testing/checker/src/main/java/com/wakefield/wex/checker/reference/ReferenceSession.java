@@ -27,6 +27,9 @@ final class ReferenceSession {
     @Nullable
     SessionRules rules;
 
+    /** Empty until the journal has it. */
+    String memberName = "";
+
     private final NavigableMap<Long, Integer> lastLoginsByMark = new TreeMap<>();
 
     boolean belongsTo(long memberId) {

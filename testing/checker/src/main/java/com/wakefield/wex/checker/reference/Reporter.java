@@ -5,6 +5,8 @@ import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.ReportListener;
+import com.wakefield.wex.protocol.Reports;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.ReportType;
@@ -25,7 +27,7 @@ final class Reporter {
     private final ReportListener listener;
     private final Int2ObjectHashMap<ReferenceSession> sessions = new Int2ObjectHashMap<>();
     private final ReportEncoder encoder = new ReportEncoder();
-    private final UnsafeBuffer buffer = Frame.allocate(encoder);
+    private final UnsafeBuffer buffer = Reports.allocateFrame(encoder);
     private final ReportDecoder decoder = new Frame().wrap(buffer, 0).decode(new ReportDecoder());
     private int partition;
     private long timestampNs;
@@ -102,6 +104,11 @@ final class Reporter {
     }
 
     void sendReport() {
+        sendReport(Attributes.NONE);
+    }
+
+    void sendReport(Attributes attributes) {
+        attributes.setAsPayload(encoder);
         setAnswer(0, 0);
         listener.onReport(decoder);
     }

@@ -3,6 +3,7 @@ package com.wakefield.wex.load.fix;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.fix.message.MessageWriter;
+import com.wakefield.wex.fix.message.WexTags;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.Side;
@@ -48,6 +49,7 @@ final class FixOutput {
         writer.addInteger(FIX44Tags.HeartBtInt, FixConnector.HEARTBEAT_INTERVAL_SECONDS);
         writer.addBoolean(FIX44Tags.ResetSeqNumFlag, resetsSeqNums);
         writer.addString(FIX44Tags.Password, credentials.password());
+        writer.addBoolean(WexTags.REPORT_CONTRA_MEMBER, true);
         sendMessage();
     }
 

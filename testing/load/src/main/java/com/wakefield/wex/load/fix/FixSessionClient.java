@@ -3,6 +3,7 @@ package com.wakefield.wex.load.fix;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.fix.message.Fields;
 import com.wakefield.wex.load.SessionClient;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
@@ -59,7 +60,10 @@ public final class FixSessionClient implements SessionClient {
     }
 
     @Override
-    public void sendRequest(RequestDecoder request) {
+    public void sendRequest(RequestDecoder request, Attributes attributes) {
+        if (!attributes.isEmpty()) {
+            throw new IllegalArgumentException("the generator sends attributes only on native sessions");
+        }
         long order;
         if (request.action() == Action.ENTER) {
             order = request.side() == Side.BUY ? nextRequestId : -nextRequestId;

@@ -6,12 +6,15 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SideValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import com.wakefield.wex.fix.message.AttributeFields;
 import com.wakefield.wex.fix.message.Fields;
 import com.wakefield.wex.fix.message.FixReason;
 import com.wakefield.wex.fix.message.InvalidFieldException;
 import com.wakefield.wex.fix.message.WexTags;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.Reports;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.attribute.Attribute;
 import com.wakefield.wex.protocol.codec.Liquidity;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
@@ -23,8 +26,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns an ExecutionReport or an OrderCancelReject into the native report, with the generator's own IDs. */
 final class ReportParser {
+    private static final Attribute[] ATTRIBUTES = {
+        Attribute.SHORT_SALE, Attribute.CAPACITY, Attribute.ACCOUNT, Attribute.TAG, Attribute.CONTRA_MEMBER
+    };
+
     private final ReportEncoder encoder = new ReportEncoder();
-    private final UnsafeBuffer buffer = Frame.allocate(encoder);
+    private final UnsafeBuffer buffer = Reports.allocateFrame(encoder);
     private final ReportDecoder report = new Frame().wrap(buffer, 0).decode(new ReportDecoder());
     private final ClOrdIdFormat clOrdIds = new ClOrdIdFormat();
     private final int session;
@@ -49,6 +56,7 @@ final class ReportParser {
                 .reason(gatewayReason == null ? Reason.get(reasonCode) : Reason.NONE)
                 .queuedUs((int) getOptionalNumber(fields, WexTags.QUEUED_MICROS));
         parseIds(fields);
+        parseAttributes(fields, msgType);
         if (execType != ExecTypeValues.Rejected) {
             parseEvent(fields);
         }
@@ -89,6 +97,22 @@ final class ReportParser {
                 encoder.orderId(latestOrderId);
             }
         }
+    }
+
+    private void parseAttributes(Fields fields, char msgType) {
+        int offset = encoder.limit();
+        for (int index = 0; msgType == FIX44MsgTypes.ExecutionReport && index < ATTRIBUTES.length; index++) {
+            Attribute attribute = ATTRIBUTES[index];
+            int tag = AttributeFields.getTag(attribute);
+            CharSequence value = fields.hasField(tag) ? fields.getValue(tag) : "";
+            if (attribute == Attribute.SHORT_SALE && fields.hasField(tag)) {
+                value = AttributeFields.getShortSale(fields.getChar(tag)).getValue();
+            }
+            if (attribute.isValid(value)) {
+                offset += attribute.encode(value, buffer, offset);
+            }
+        }
+        Frame.encode(encoder, buffer, 0, offset - encoder.limit());
     }
 
     private void parseEvent(Fields fields) {

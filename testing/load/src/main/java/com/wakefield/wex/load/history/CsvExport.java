@@ -8,15 +8,20 @@ import com.wakefield.wex.config.CsvWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Exports one kind of record of histories. */
 abstract class CsvExport implements HistoryListener {
     final CsvWriter csv;
+    final boolean hasAttributes;
     private final Path file;
     private final Predicate<HistoryReader> filter;
 
-    CsvExport(Path file, List<String> columnNames, Predicate<HistoryReader> filter) {
-        this.csv = new CsvWriter(file, columnNames);
+    CsvExport(Path file, List<String> columnNames, List<String> attributeNames, Predicate<HistoryReader> filter) {
+        this.csv = new CsvWriter(
+                file,
+                Stream.concat(columnNames.stream(), attributeNames.stream()).toList());
+        this.hasAttributes = !attributeNames.isEmpty();
         this.file = file;
         this.filter = filter;
     }

@@ -1,11 +1,14 @@
 package com.wakefield.wex.load.history;
 
 import com.wakefield.wex.checker.history.HistoryReader;
+import com.wakefield.wex.config.csv.AttributeColumns;
 import com.wakefield.wex.load.workload.OrdersReader;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.OrderType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** orders.csv: the recorded requests in the workload format, with times relative to the first. */
@@ -15,12 +18,16 @@ final class OrdersExport extends CsvExport {
     private long startNs;
     private long elapsedNs;
 
-    OrdersExport(Path outputDirectory) {
-        super(outputDirectory.resolve(OrdersReader.FILE_NAME), OrdersReader.COLUMNS, HistoryReader::isRequest);
+    OrdersExport(Path outputDirectory, boolean hasAttributes) {
+        super(
+                outputDirectory.resolve(OrdersReader.FILE_NAME),
+                OrdersReader.COLUMNS,
+                hasAttributes ? AttributeColumns.getNames("") : List.of(),
+                HistoryReader::isRequest);
     }
 
     @Override
-    public void onRequest(int session, RequestDecoder request, long timeNs) {
+    public void onRequest(int session, RequestDecoder request, Attributes attributes, long timeNs) {
         if (!started) {
             started = true;
             startNs = timeNs;
@@ -47,6 +54,9 @@ final class OrdersExport extends CsvExport {
             csv.addOptionalPrice(request.price());
         }
         csv.addOptionalEnum(action == Action.ENTER ? request.timeInForce() : null);
+        if (hasAttributes) {
+            AttributeColumns.addCells(csv, attributes);
+        }
         csv.endRow();
     }
 }

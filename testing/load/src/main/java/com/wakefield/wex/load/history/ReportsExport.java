@@ -6,6 +6,8 @@ import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.SymbolsFile;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.attribute.Attribute;
+import com.wakefield.wex.protocol.attribute.AttributeDecoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
@@ -14,6 +16,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** reports.csv: the reports that trading sessions received. Drop copies would only repeat them. */
@@ -24,10 +27,15 @@ final class ReportsExport extends CsvExport {
     /** The symbols with an accepted limit order, each with the first such price as its reference price. */
     private final Long2ObjectHashMap<Listing> listings = new Long2ObjectHashMap<>();
 
-    ReportsExport(Path outputDirectory) {
+    private final AttributeDecoder attributes = new AttributeDecoder();
+
+    ReportsExport(Path outputDirectory, boolean hasAttributes) {
         super(
                 outputDirectory.resolve("reports.csv"),
                 List.of(HEADER.split(",")),
+                hasAttributes
+                        ? Stream.of(Attribute.values()).map(Attribute::getKey).toList()
+                        : List.of(),
                 Predicate.not(HistoryReader::isRequest));
     }
 
@@ -70,6 +78,12 @@ final class ReportsExport extends CsvExport {
         csv.addNumber(report.leavesQuantity());
         csv.addOptionalNumber(report.matchId());
         csv.addOptionalEnum(report.reason() == Reason.NONE ? null : report.reason());
+        if (hasAttributes) {
+            attributes.wrap(report);
+            for (Attribute attribute : Attribute.values()) {
+                csv.addOptionalText(attributes.formatValue(attribute));
+            }
+        }
         csv.endRow();
     }
 }

@@ -1,9 +1,11 @@
 package com.wakefield.wex.load.workload;
 
 import com.wakefield.wex.config.CsvReader;
+import com.wakefield.wex.config.csv.AttributeColumns;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.OrderType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
@@ -50,11 +52,13 @@ public final class OrdersReader implements AutoCloseable {
     private final int quantityColumn;
     private final int priceColumn;
     private final int timeInForceColumn;
+    private final int[] attributeColumns;
     private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[RequestEncoder.ENCODED_LENGTH]);
     private final RequestEncoder encoder = new RequestEncoder().wrap(buffer, 0);
     private final RequestDecoder request = new RequestDecoder().wrap(buffer, 0);
     private long timeUs;
     private int session;
+    private Attributes attributes = Attributes.NONE;
 
     /** Opens {@code file}, whose rows may use {@code validSessions}. */
     public OrdersReader(Path file, Set<Integer> validSessions) {
@@ -70,6 +74,7 @@ public final class OrdersReader implements AutoCloseable {
         quantityColumn = csv.findColumn("quantity");
         priceColumn = csv.findColumn("price");
         timeInForceColumn = csv.findColumn("time_in_force");
+        attributeColumns = AttributeColumns.findColumns(csv);
     }
 
     /** Advances to the next row. Returns false at the end of the file. */
@@ -88,6 +93,8 @@ public final class OrdersReader implements AutoCloseable {
                     + " native sessions; start a cluster with more --sessions");
         }
         encodeRequest(csv.getEnum(actionColumn, ACTIONS));
+        attributes =
+                request.action() == Action.ENTER ? AttributeColumns.readCells(csv, attributeColumns) : Attributes.NONE;
         return true;
     }
 
@@ -104,6 +111,10 @@ public final class OrdersReader implements AutoCloseable {
      */
     public RequestDecoder getRequest() {
         return request;
+    }
+
+    public Attributes getAttributes() {
+        return attributes;
     }
 
     @Override

@@ -9,6 +9,7 @@ import com.wakefield.wex.checker.history.FixDelivery;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
@@ -71,6 +72,7 @@ class FixSessionClientTest {
         settings.setString(SESSION_ID, Acceptor.SETTING_SOCKET_ACCEPT_ADDRESS, "127.0.0.1");
         settings.setLong(SESSION_ID, Acceptor.SETTING_SOCKET_ACCEPT_PORT, 0);
         settings.setBool(SESSION_ID, Session.SETTING_NON_STOP_SESSION, true);
+        settings.setBool(SESSION_ID, Session.SETTING_VALIDATE_USER_DEFINED_FIELDS, false);
         acceptor = new SocketAcceptor(
                 exchange,
                 new MemoryStoreFactory(),
@@ -155,7 +157,7 @@ class FixSessionClientTest {
                 .quantity(100)
                 .price(100_000);
         sentRequestIds.add(client.getNextRequestId());
-        client.sendRequest(new RequestDecoder().wrap(buffer, 0));
+        client.sendRequest(new RequestDecoder().wrap(buffer, 0), Attributes.NONE);
     }
 
     private void runUntil(BooleanSupplier condition) {

@@ -47,6 +47,7 @@ final class InputSource {
                     0,
                     new Frame()
                             .wrap(ControlInputs.encodeSessionRules(session, SessionRules.createUnlimited(session)), 0));
+            engine.onInput(0, new Frame().wrap(ControlInputs.encodeMemberName(session, "member-" + session), 0));
             login.session(session).loginNumber(1);
             engine.onInput(0, frame);
         }

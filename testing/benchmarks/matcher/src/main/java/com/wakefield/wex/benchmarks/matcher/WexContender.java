@@ -5,10 +5,10 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
-import com.wakefield.wex.protocol.OrderPacker;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.Liquidity;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.packing.OrderPacker;
 import java.nio.ByteBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 

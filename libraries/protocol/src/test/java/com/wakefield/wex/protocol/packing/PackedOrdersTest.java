@@ -1,9 +1,20 @@
-package com.wakefield.wex.protocol;
+package com.wakefield.wex.protocol.packing;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.wakefield.wex.protocol.Booleans;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.ProtocolVersion;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.attribute.Attribute;
+import com.wakefield.wex.protocol.attribute.Attributes;
+import com.wakefield.wex.protocol.attribute.Capacity;
+import com.wakefield.wex.protocol.attribute.ShortSale;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.BooleanType;
 import com.wakefield.wex.protocol.codec.ContinueInputEncoder;
@@ -22,6 +33,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 class PackedOrdersTest {
     private static final String STORED_FRAME = "4300002d4a3e70492a2c0101286848c58ea2c0f131e0220241434d4568be15c8008008"
             + "18001358598ab85412802b0103a113065c4703e521020742524b2e419cf9e803";
+
+    private static final String STORED_EXTENDED_FRAME =
+            "4200002d4a3e70412a69002c0101286848c58ea2c0f131e0220241434d4568be15c801"
+                    + "530746554e442d31370178000270412835000141434d4568be15c804014180";
 
     private final OrderPacker packer = new OrderPacker();
 
@@ -52,6 +67,51 @@ class PackedOrdersTest {
                 assertThat(readEntry(formatHex(packer.finishFrame()))).isEqualTo(formatHex(List.of(changed)));
             }
             assertThat(packer.isEmpty()).isTrue();
+        }
+    }
+
+    @Property(tries = 500, seed = "20270110")
+    void shouldPackAttributesAndAnyTimeInForceAmongPlainOrders(@ForAll long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        int accountCount = random.nextBoolean() ? 3 : 400;
+        for (int frameCount = 0; frameCount < 2; frameCount++) {
+            List<UnsafeBuffer> orders = new ArrayList<>();
+            for (int count = random.nextInt(1, 250); count > 0; count--) {
+                UnsafeBuffer order = createRandomOrder(random);
+                order.putByte(PackedOrders.TIME_IN_FORCE, (byte) random.nextInt(random.nextInt(4) == 0 ? 256 : 4));
+                order = addAttributes(
+                        order, random.nextInt(4) == 0 ? Attributes.NONE : drawAttributes(random, accountCount));
+                int previousLength = packer.getLength();
+
+                assertThat(packer.tryAdd(new Frame().wrap(order, 0))).isTrue();
+
+                assertThat(packer.getLength() - previousLength).isLessThan(order.capacity());
+                orders.add(order);
+            }
+            assertThat(readEntry(formatHex(packer.finishFrame()))).isEqualTo(formatHex(orders));
+        }
+    }
+
+    @Example
+    void shouldKeepTheExtendedFormatWithAnIndexForARepeatedAccount() {
+        createExtendedOrders().forEach(order -> packer.tryAdd(new Frame().wrap(order, 0)));
+
+        assertThat(formatHex(packer.finishFrame())).isEqualTo(STORED_EXTENDED_FRAME);
+        assertThat(readEntry(STORED_EXTENDED_FRAME)).isEqualTo(formatHex(createExtendedOrders()));
+    }
+
+    @Example
+    void shouldReadOrRefuseAnExtendedFrameWithAnyBitInverted() {
+        byte[] frame = HexFormat.of().parseHex(STORED_EXTENDED_FRAME);
+        for (int bit = Frame.HEADER_LENGTH * Byte.SIZE; bit < frame.length * Byte.SIZE; bit++) {
+            byte[] changed = frame.clone();
+            changed[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+
+            Throwable failure = catchThrowable(() -> readEntry(HexFormat.of().formatHex(changed)));
+
+            if (failure != null) {
+                assertThat(failure).isInstanceOf(ProtocolException.class);
+            }
         }
     }
 
@@ -125,6 +185,30 @@ class PackedOrdersTest {
                 .quantity(1_000)
                 .action(Action.REPLACE);
         return List.of(enter, cancel, replace);
+    }
+
+    private static List<UnsafeBuffer> createExtendedOrders() {
+        Attributes account = Attributes.NONE.withAccount("FUND-17");
+        UnsafeBuffer enter = createTypicalOrders().get(0);
+        UnsafeBuffer first =
+                addAttributes(enter, account.withShortSale(ShortSale.SHORT).withTag("x"));
+        enter.putByte(PackedOrders.TIME_IN_FORCE, (byte) 4);
+        return List.of(first, addAttributes(enter, account.withCapacity(Capacity.AGENCY)));
+    }
+
+    private static UnsafeBuffer addAttributes(UnsafeBuffer order, Attributes attributes) {
+        UnsafeBuffer frame = Frame.allocate(new OrderInputEncoder(), attributes.toByteArray());
+        frame.putBytes(Frame.HEADER_LENGTH, order, Frame.HEADER_LENGTH, OrderInputEncoder.BLOCK_LENGTH);
+        return frame;
+    }
+
+    private static Attributes drawAttributes(SplittableRandom random, int accountCount) {
+        int account = random.nextInt(accountCount);
+        return Attributes.NONE
+                .withShortSale(ShortSale.values()[random.nextInt(ShortSale.values().length)])
+                .withCapacity(Capacity.values()[random.nextInt(Capacity.values().length)])
+                .withAccount(account == 0 ? "" : "A".repeat(account % 30) + account)
+                .withTag("t".repeat(random.nextInt(Attribute.TAG.getMaxLength() + 1)));
     }
 
     private static UnsafeBuffer createRandomOrder(SplittableRandom random) {

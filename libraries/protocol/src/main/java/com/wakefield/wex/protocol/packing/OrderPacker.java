@@ -1,7 +1,11 @@
-package com.wakefield.wex.protocol;
+package com.wakefield.wex.protocol.packing;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.Requests;
+import com.wakefield.wex.protocol.attribute.AttributeDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.PackedOrdersInputEncoder;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -14,6 +18,8 @@ public final class OrderPacker {
     private final UnsafeBuffer order = new UnsafeBuffer();
     private final PackedOrdersInputEncoder encoder = new PackedOrdersInputEncoder();
     private final Frame frame = new Frame();
+    private final AttributeDecoder attributes = new AttributeDecoder();
+    private final PackedAttributes packedAttributes = new PackedAttributes();
 
     private int length = Frame.HEADER_LENGTH;
     private int previousSession;
@@ -36,14 +42,21 @@ public final class OrderPacker {
      * {@link #getLength} grows by less than the length of {@code input}, and must stay within an entry's payload.
      */
     public boolean tryAdd(Frame input) {
-        if (input.getType() != OrderInputDecoder.TEMPLATE_ID || input.getLength() != Requests.INPUT_FRAME_LENGTH) {
+        if (input.getType() != OrderInputDecoder.TEMPLATE_ID || input.getLength() < Requests.INPUT_FRAME_LENGTH) {
             return false;
         }
         order.wrap(input.getBuffer(), input.getOffset(), Requests.INPUT_FRAME_LENGTH);
         if (!hasPackedForm()) {
             return false;
         }
-        writeOrder();
+        long action = getUnsignedByte(PackedOrders.ACTION);
+        long timeInForce = getUnsignedByte(PackedOrders.TIME_IN_FORCE);
+        if (input.getLength() > Requests.INPUT_FRAME_LENGTH
+                || timeInForce > PackedOrders.ENUM_MASK
+                || action == PackedOrders.EXTENDED_ACTION) {
+            return tryAddExtended(input, action, timeInForce);
+        }
+        writeOrder(action, timeInForce, PackedOrders.HEADER_LENGTH);
         return true;
     }
 
@@ -61,14 +74,35 @@ public final class OrderPacker {
         previousQueuedUs = 0;
         previousRequestId = 0;
         previousLatestId = 0;
+        packedAttributes.clear();
+    }
+
+    private boolean tryAddExtended(Frame input, long action, long timeInForce) {
+        attributes.wrap(
+                input.getBuffer(),
+                input.getOffset() + Requests.INPUT_FRAME_LENGTH,
+                input.getLength() - Requests.INPUT_FRAME_LENGTH);
+        if (!attributes.isValidForOrder()) {
+            return false;
+        }
+        int maskOffset = length + PackedOrders.HEADER_LENGTH;
+        long mask = action | (long) PackedAttributes.computeMask(attributes) << PackedOrders.ATTRIBUTES_SHIFT;
+        writeOrder(
+                PackedOrders.EXTENDED_ACTION,
+                timeInForce & PackedOrders.ENUM_MASK,
+                PackedOrders.HEADER_LENGTH + Character.BYTES);
+        if (timeInForce > PackedOrders.ENUM_MASK) {
+            mask |= PackedOrders.TIME_IN_FORCE_BIT;
+            output.putByte(length++, (byte) timeInForce);
+        }
+        output.putChar(maskOffset, (char) mask, LITTLE_ENDIAN);
+        length = packedAttributes.pack(attributes, output, length);
+        return true;
     }
 
     private boolean hasPackedForm() {
         long action = getUnsignedByte(PackedOrders.ACTION);
-        long enumBits = action
-                | getUnsignedByte(PackedOrders.SIDE)
-                | getUnsignedByte(PackedOrders.ORDER_TYPE)
-                | getUnsignedByte(PackedOrders.TIME_IN_FORCE);
+        long enumBits = action | getUnsignedByte(PackedOrders.SIDE) | getUnsignedByte(PackedOrders.ORDER_TYPE);
         long booleanBits = getUnsignedByte(PackedOrders.KNOWN_DUPLICATE) | getUnsignedByte(PackedOrders.EXPIRED);
         long cancelMask = PackedOrders.getCancelMask(action);
         long omittedBits = (enumBits & ~PackedOrders.ENUM_MASK)
@@ -84,7 +118,8 @@ public final class OrderPacker {
         return omittedBits == 0;
     }
 
-    private void writeOrder() {
+    /** Writes the header, and the integers from {@code integersOffset} bytes after its start. */
+    private void writeOrder(long headerAction, long headerTimeInForce, int integersOffset) {
         long action = getUnsignedByte(PackedOrders.ACTION);
         int session = getInt(PackedOrders.SESSION);
         int loginNumber = getInt(PackedOrders.LOGIN_NUMBER);
@@ -94,11 +129,11 @@ public final class OrderPacker {
         long targetBaseId = latestId & PackedOrders.getTargetMask(action);
 
         int headerOffset = length;
-        length += PackedOrders.HEADER_LENGTH;
-        long header = action << PackedOrders.ACTION_SHIFT
+        length += integersOffset;
+        long header = headerAction << PackedOrders.ACTION_SHIFT
                 | getUnsignedByte(PackedOrders.SIDE) << PackedOrders.SIDE_SHIFT
                 | getUnsignedByte(PackedOrders.ORDER_TYPE) << PackedOrders.ORDER_TYPE_SHIFT
-                | getUnsignedByte(PackedOrders.TIME_IN_FORCE) << PackedOrders.TIME_IN_FORCE_SHIFT
+                | headerTimeInForce << PackedOrders.TIME_IN_FORCE_SHIFT
                 | getUnsignedByte(PackedOrders.FLAGS) << PackedOrders.FLAGS_SHIFT
                 | getUnsignedByte(PackedOrders.KNOWN_DUPLICATE) << PackedOrders.KNOWN_DUPLICATE_SHIFT
                 | getUnsignedByte(PackedOrders.EXPIRED) << PackedOrders.EXPIRED_SHIFT;

@@ -1,7 +1,10 @@
-package com.wakefield.wex.protocol;
+package com.wakefield.wex.protocol.packing;
 
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
+import org.agrona.DirectBuffer;
 
 /**
  * The payload of a {@code PackedOrdersInput}: consecutive {@code OrderInput}s in a third of their length.
@@ -20,8 +23,13 @@ import com.wakefield.wex.protocol.codec.RequestDecoder;
  * symbol, price, quantity
  * </pre>
  *
+ * <p>An order with attributes, or with a time in force above 3, has the <i>extended form</i>. Its header has action 0,
+ * and is followed by a 16-bit presence mask: the action (2 bits), a bit for the time in force, and one for each
+ * attribute type from 1. After the integers come the time in force as a byte, and the {@link PackedAttributes}, if
+ * present.
+ *
  * <p>The order before a frame's first is all zeros, so each frame decodes by itself. Every other field is 0. An order
- * that does not fit this form, such as a mass cancel, is journaled as an {@code OrderInput}.
+ * that fits neither form, such as a mass cancel, is journaled as an {@code OrderInput}.
  */
 public final class PackedOrders {
     /** The length of an order's header, and so of the shortest order. */
@@ -40,6 +48,10 @@ public final class PackedOrders {
     static final int EXPIRED_SHIFT = KNOWN_DUPLICATE_SHIFT + 1;
     static final int ENUM_MASK = 0b11;
     static final int FLAGS_MASK = 0b111;
+
+    static final int EXTENDED_ACTION = 0;
+    static final int TIME_IN_FORCE_BIT = 1 << 2;
+    static final int ATTRIBUTES_SHIFT = 3;
 
     // Offsets in an OrderInput frame.
     private static final int REQUEST = Frame.HEADER_LENGTH + OrderInputDecoder.requestEncodingOffset();
@@ -64,6 +76,12 @@ public final class PackedOrders {
 
     private PackedOrders() {}
 
+    static void checkLength(DirectBuffer frame, int minLength) {
+        if (frame.capacity() < minLength) {
+            throw createTruncationException(frame, minLength);
+        }
+    }
+
     static int getByteCount(int code) {
         return code + ((code + 1) >>> CODE_BITS);
     }
@@ -76,5 +94,10 @@ public final class PackedOrders {
     /** Returns -1 for a replace (2) or a cancel (3), and otherwise 0. */
     static long getTargetMask(long action) {
         return -(action >>> 1);
+    }
+
+    private static ProtocolException createTruncationException(DirectBuffer frame, int minLength) {
+        return new ProtocolException(
+                "PackedOrdersInput has length " + frame.capacity() + ", expected at least " + minLength);
     }
 }

@@ -1,7 +1,10 @@
-package com.wakefield.wex.protocol;
+package com.wakefield.wex.protocol.packing;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -9,8 +12,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class OrderUnpacker {
     private final UnsafeBuffer input = new UnsafeBuffer();
 
+    private final PackedAttributes packedAttributes = new PackedAttributes();
+
     /** The last restored order, from which the next one differs. */
-    private final UnsafeBuffer order = Frame.allocate(new OrderInputEncoder());
+    private final UnsafeBuffer order = Requests.allocateInput(new OrderInputEncoder());
 
     private int offset;
 
@@ -18,6 +23,7 @@ public final class OrderUnpacker {
     public void wrap(Frame packedOrders) {
         input.wrap(packedOrders.getBuffer(), packedOrders.getOffset(), packedOrders.getLength());
         offset = Frame.HEADER_LENGTH;
+        packedAttributes.clear();
         putInt(PackedOrders.SESSION, 0);
         putInt(PackedOrders.LOGIN_NUMBER, 0);
         order.putChar(PackedOrders.QUEUED_US, (char) 0);
@@ -31,7 +37,7 @@ public final class OrderUnpacker {
     }
 
     /**
-     * Returns a buffer that holds exactly the next order's frame, in the current version. It is valid until the next
+     * Returns a buffer that starts with the next order's frame, in the current version. It is valid until the next
      * call, and must not be modified.
      *
      * @throws ProtocolException if the frame ends inside this order
@@ -39,6 +45,32 @@ public final class OrderUnpacker {
     public UnsafeBuffer readOrder() {
         long header = readBytes(PackedOrders.HEADER_LENGTH);
         long action = (header >>> PackedOrders.ACTION_SHIFT) & PackedOrders.ENUM_MASK;
+        if (action == PackedOrders.EXTENDED_ACTION) {
+            readExtendedOrder(header);
+        } else {
+            readFields(header, action);
+            setFrameLength(Requests.INPUT_FRAME_LENGTH);
+        }
+        return order;
+    }
+
+    private void readExtendedOrder(long header) {
+        int mask = (int) readBytes(Character.BYTES);
+        readFields(header, mask & PackedOrders.ENUM_MASK);
+        if ((mask & PackedOrders.TIME_IN_FORCE_BIT) != 0) {
+            putByte(PackedOrders.TIME_IN_FORCE, readBytes(Byte.BYTES));
+        }
+        int attributesLength = packedAttributes.unpack(
+                mask >>> PackedOrders.ATTRIBUTES_SHIFT, input, offset, order, Requests.INPUT_FRAME_LENGTH);
+        offset = packedAttributes.getEndOffset();
+        setFrameLength(Requests.INPUT_FRAME_LENGTH + attributesLength);
+    }
+
+    private void setFrameLength(int length) {
+        putInt(0, Frame.encodeHeader(OrderInputEncoder.TEMPLATE_ID, length));
+    }
+
+    private void readFields(long header, long action) {
         long previousLatestId = getLong(PackedOrders.ORDER_ID) | getLong(PackedOrders.HIGHEST_SENT_ORDER_ID);
         int previousQueuedUs = order.getChar(PackedOrders.QUEUED_US, LITTLE_ENDIAN);
 
@@ -62,7 +94,6 @@ public final class OrderUnpacker {
         putByte(PackedOrders.FLAGS, (header >>> PackedOrders.FLAGS_SHIFT) & PackedOrders.FLAGS_MASK);
         putByte(PackedOrders.KNOWN_DUPLICATE, (header >>> PackedOrders.KNOWN_DUPLICATE_SHIFT) & 1);
         putByte(PackedOrders.EXPIRED, (header >>> PackedOrders.EXPIRED_SHIFT) & 1);
-        return order;
     }
 
     private long readInteger(long header, int index) {
@@ -73,17 +104,10 @@ public final class OrderUnpacker {
     /** Loads the word that ends with these bytes. It is inside the frame, since two headers precede any integer. */
     private long readBytes(int byteCount) {
         offset += byteCount;
-        if (offset > input.capacity()) {
-            throw createTruncationException();
-        }
+        PackedOrders.checkLength(input, offset);
         // Two shifts, because Java reduces a shift distance of 64 to 0.
         int halfShift = (Long.BYTES - byteCount) * (Byte.SIZE / 2);
         return input.getLong(offset - Long.BYTES, LITTLE_ENDIAN) >>> halfShift >>> halfShift;
-    }
-
-    private ProtocolException createTruncationException() {
-        return new ProtocolException(
-                "PackedOrdersInput has length " + input.capacity() + ", expected at least " + offset);
     }
 
     private int getInt(int fieldOffset) {

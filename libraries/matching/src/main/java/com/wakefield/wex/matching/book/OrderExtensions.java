@@ -1,0 +1,84 @@
+package com.wakefield.wex.matching.book;
+
+import static java.util.Objects.requireNonNull;
+
+import com.wakefield.wex.protocol.attribute.Attributes;
+import org.agrona.UnsafeApi;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The second records of the orders that have more state than their own record holds. An {@link Order} has no room for a
+ * reference, so the extension's address takes the place of its latest client order ID, which moves here.
+ *
+ * <pre>
+ * offset  size  field
+ *      0     4  this record's handle
+ *      4     4  length of the attributes
+ *      8     8  the order's latest client order ID
+ *     16    96  {@link Attributes}
+ *    112    16  unused
+ * </pre>
+ */
+public final class OrderExtensions {
+    public static final int BYTES = 128;
+
+    static final int ORDER_ID_OFFSET = 8;
+
+    private static final int HANDLE_OFFSET = 0;
+    private static final int ATTRIBUTES_LENGTH_OFFSET = 4;
+    private static final int ATTRIBUTES_OFFSET = 16;
+
+    private final NativeMemory memory;
+
+    /** Created on first use, because a pool starts with a page. */
+    private @Nullable RecordPool records;
+
+    private int count;
+
+    public OrderExtensions(NativeMemory memory) {
+        this.memory = memory;
+    }
+
+    /** Returns the address of the attributes of {@code order}, which has an extension. */
+    public static long getAttributesAddress(long order) {
+        return Order.getExtension(order) + ATTRIBUTES_OFFSET;
+    }
+
+    public static int getAttributesLength(long order) {
+        return UnsafeApi.getInt(Order.getExtension(order) + ATTRIBUTES_LENGTH_OFFSET);
+    }
+
+    public int getCount() {
+        return count;
+    }
+
+    /** Gives {@code order}, which has none, an extension with a copy of {@code attributes}. */
+    public void addExtension(long order, Attributes attributes) {
+        if (attributes.getLength() > Attributes.MAX_ORDER_LENGTH) {
+            throw new IllegalArgumentException("attributes have length " + attributes.getLength()
+                    + ", expected at most " + Attributes.MAX_ORDER_LENGTH);
+        }
+        if (records == null) {
+            records = new RecordPool(memory, BYTES);
+        }
+        int handle = records.allocate();
+        long extension = records.getAddress(handle);
+        UnsafeApi.putInt(extension + HANDLE_OFFSET, handle);
+        UnsafeApi.putInt(extension + ATTRIBUTES_LENGTH_OFFSET, attributes.getLength());
+        UnsafeApi.putLong(extension + ORDER_ID_OFFSET, Order.getOrderId(order));
+        UnsafeApi.copyMemory(
+                attributes.getBuffer().byteArray(),
+                attributes.getBuffer().addressOffset() + attributes.getOffset(),
+                null,
+                extension + ATTRIBUTES_OFFSET,
+                attributes.getLength());
+        Order.setExtension(order, extension);
+        count++;
+    }
+
+    /** Frees the extension of an order whose own record is about to be freed. */
+    public void freeExtension(long order) {
+        requireNonNull(records).free(UnsafeApi.getInt(Order.getExtension(order) + HANDLE_OFFSET));
+        count--;
+    }
+}
