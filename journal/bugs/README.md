@@ -324,6 +324,8 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [398](398-busy-precedes-its-mark.md) | fixed | A gateway dies between a BUSY and its mark |
 | [399](399-last-login-of-an-outage.md) | fixed | The last login of an outage is discarded |
 | [400](400-connected-login-loses-to-cancel.md) | fixed | A connected member is not told that an earlier setting still holds |
+| [401](401-order-command-displaces-member.md) | fixed | `wex order` ends a member's login and turns off its cancel on disconnect |
 | [405](405-fix-logout-behind-a-gap.md) | fixed | A FIX Logout behind a gap gets no ResendRequest |
 | [406](406-fix-resent-session-message.md) | fixed | Resent FIX session messages are executed |
+| [410](410-cancel-by-latest-id.md) | fixed | A cancel by an order's latest ID gets NOT_OPEN |
 | [412](412-restart-stops-a-healthy-node.md) | fixed | `wex admin restart` stops a node that cannot start again |

@@ -5,6 +5,15 @@ define_mutation no-login-fence RequestQueue \
   '|| !session.isCurrentLogin(request.loginNumber)' ''
 define_mutation no-order-id-deduplication RequestQueue \
   'session.highestOrderId = request.orderId;' ''
+test=matching.RefusedOrderIdTest#shouldUseUpTheIdsThatOnlyTheCurrentLoginNames \
+  define_mutation ignore-the-highest-sent-id-of-a-login MarketControl \
+  'session.refuseOrdersUpTo(input.highestSentOrderId());' ''
+test=matching.LatestOrderIdTest#shouldNotCancelAnotherSessionsOrderThatReusesTheRecord \
+  define_mutation find-a-latest-id-of-another-session LatestIdIndex \
+  'Order.getSession(order) == session' 'true'
+test=matching.OperatorCancelTest#shouldCancelAMembersOrdersInOneSymbolOrAllAndAcceptNewOnes \
+  define_mutation cancel-the-orders-of-every-member OperatorCanceler \
+  'session.memberId == input.memberId()' 'true'
 
 # Cancels and limits
 define_mutation cancel-keeps-the-mark RequestQueue \

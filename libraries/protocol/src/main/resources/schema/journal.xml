@@ -80,6 +80,13 @@
     <field name="blocked" id="2" type="BooleanType"/>
   </sbe:message>
 
+  <sbe:message name="OperatorCancelInput" id="143" sinceVersion="4" description="Cancels one order, or a member's orders.">
+    <field name="memberId" id="1" type="int64" description="Applies if session is 0."/>
+    <field name="symbol" id="2" type="int64" description="0 for all of the member's symbols."/>
+    <field name="firstOrderId" id="3" type="int64"/>
+    <field name="session" id="4" type="int32"/>
+  </sbe:message>
+
   <sbe:message name="DisconnectInput" id="41" description="Cancels a session's orders, unless it has logged in again.">
     <field name="session" id="1" type="int32"/>
     <field name="loginNumber" id="2" type="int32" description="The login whose grace period has ended."/>

@@ -24,6 +24,7 @@ import picocli.CommandLine.Command;
             MarketCommands.Halt.class,
             MarketCommands.Resume.class,
             MarketCommands.KillSwitch.class,
+            CancelOrderCommand.class,
             SymbolCommands.ListSymbol.class,
             SymbolCommands.RenameSymbol.class,
             SymbolCommands.DelistSymbol.class,

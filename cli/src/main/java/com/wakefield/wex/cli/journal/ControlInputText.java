@@ -19,6 +19,7 @@ import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.MarkInputDecoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
 import com.wakefield.wex.protocol.codec.MemberNameInputDecoder;
+import com.wakefield.wex.protocol.codec.OperatorCancelInputDecoder;
 import com.wakefield.wex.protocol.codec.PartitionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
 import com.wakefield.wex.protocol.codec.ReferencePriceInputDecoder;
@@ -46,6 +47,8 @@ record ControlInputText(int session, long symbol, String text) {
                         mark.session(),
                         " login_number=" + mark.loginNumber() + " highest_order_id=" + mark.highestOrderId());
             }
+            case OperatorCancelInputDecoder.TEMPLATE_ID ->
+                describeOperatorCancel(input.decode(new OperatorCancelInputDecoder()));
             case DisconnectInputDecoder.TEMPLATE_ID -> {
                 DisconnectInputDecoder login = input.decode(new DisconnectInputDecoder());
                 yield describeSessionInput("disconnect", login.session(), " login_number=" + login.loginNumber());
@@ -92,6 +95,14 @@ record ControlInputText(int session, long symbol, String text) {
 
     static String formatSymbol(long symbol) {
         return symbol == Symbols.ALL ? "*" : Symbols.decode(symbol);
+    }
+
+    private static ControlInputText describeOperatorCancel(OperatorCancelInputDecoder cancel) {
+        String target = cancel.session() == 0
+                ? " member_id=" + cancel.memberId()
+                : " session=" + cancel.session() + " first_order_id=" + cancel.firstOrderId();
+        String symbol = cancel.symbol() == Symbols.ALL ? "" : " symbol=" + Symbols.decode(cancel.symbol());
+        return new ControlInputText(cancel.session(), cancel.symbol(), "cancel-order" + target + symbol);
     }
 
     private static ControlInputText describeSessionInput(String name, int session, String fields) {

@@ -146,7 +146,7 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
     @Override
     public void onTerminate(String cause) {
         terminationCause = cause.endsWith(TradingSession.SESSION_IN_USE_CAUSE)
-                ? "the session is in use by another program; choose another --session, cancel with 'wex admin kill-switch', or disconnect that program with --take-over"
+                ? "the session is in use by another program; choose another --session, cancel with 'wex admin cancel-order', or disconnect that program with --take-over"
                 : cause;
     }
 

@@ -25,7 +25,6 @@ import picocli.CommandLine.Parameters;
 public final class OrderCommand {
     private static final Side[] SIDES = {Side.BUY, Side.SELL};
     private static final TimeInForce[] TIMES_IN_FORCE = {TimeInForce.DAY, TimeInForce.IOC, TimeInForce.FOK};
-    private static final String ORDER_ID_HELP = "The ID with which the order was entered.";
 
     @Command(name = "enter", description = "Enters an order.")
     void enterOrder(
@@ -61,7 +60,8 @@ public final class OrderCommand {
     @Command(name = "replace", description = "Gives an order a new total quantity and price.")
     void replaceOrder(
             @Mixin OperatorLogin login,
-            @Parameters(paramLabel = "ORDER_ID", description = ORDER_ID_HELP) long firstOrderId,
+            @Parameters(paramLabel = "ORDER_ID", description = "The ID with which the order was entered.")
+                    long firstOrderId,
             @Parameters(paramLabel = "QUANTITY", description = "The new total, earlier fills included.") int quantity,
             @Parameters(paramLabel = "SYMBOL") String symbolText,
             @Parameters(paramLabel = "PRICE", description = "The limit in dollars.") String priceText) {
@@ -73,7 +73,7 @@ public final class OrderCommand {
     @Command(name = "cancel", description = "Cancels an order, or a part of it.")
     void cancelOrder(
             @Mixin OperatorLogin login,
-            @Parameters(paramLabel = "ORDER_ID", description = ORDER_ID_HELP) long firstOrderId,
+            @Parameters(paramLabel = "ORDER_ID", description = "The order's first or latest ID.") long firstOrderId,
             @Parameters(paramLabel = "SYMBOL") String symbolText,
             @Option(
                             names = "--reduce-to",

@@ -112,7 +112,9 @@ public final class TradingSession implements AutoCloseable {
         return send(requestDecoder);
     }
 
-    /** Cancels the order entered as {@code firstOrderId}. */
+    /**
+     * Cancels the order entered as {@code firstOrderId}. Its latest ID works too, unless a later replace changes that.
+     */
     public long cancel(long firstOrderId, long symbol) {
         return reduce(firstOrderId, symbol, 0);
     }

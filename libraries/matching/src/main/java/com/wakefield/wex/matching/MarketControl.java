@@ -20,6 +20,7 @@ import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.MarkInputDecoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
 import com.wakefield.wex.protocol.codec.MemberNameInputDecoder;
+import com.wakefield.wex.protocol.codec.OperatorCancelInputDecoder;
 import com.wakefield.wex.protocol.codec.PartitionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
@@ -33,13 +34,20 @@ import java.util.List;
 final class MarketControl {
     private final MarketState state;
     private final MassCanceler massCanceler;
+    private final OperatorCanceler operatorCanceler;
     private final ReportWriter reports;
     private final BookEventPublisher bookEvents;
     private final MarkInputDecoder markDecoder = new MarkInputDecoder();
 
-    MarketControl(MarketState state, MassCanceler massCanceler, ReportWriter reports, BookEventPublisher bookEvents) {
+    MarketControl(
+            MarketState state,
+            MassCanceler massCanceler,
+            OperatorCanceler operatorCanceler,
+            ReportWriter reports,
+            BookEventPublisher bookEvents) {
         this.state = state;
         this.massCanceler = massCanceler;
+        this.operatorCanceler = operatorCanceler;
         this.reports = reports;
         this.bookEvents = bookEvents;
     }
@@ -64,6 +72,8 @@ final class MarketControl {
             case MarketHoursInputDecoder.TEMPLATE_ID -> onMarketHours(input.decode(new MarketHoursInputDecoder()));
             case HaltInputDecoder.TEMPLATE_ID -> onHalt(input.decode(new HaltInputDecoder()));
             case KillSwitchInputDecoder.TEMPLATE_ID -> onKillSwitch(input.decode(new KillSwitchInputDecoder()));
+            case OperatorCancelInputDecoder.TEMPLATE_ID ->
+                operatorCanceler.applyCancel(input.decode(new OperatorCancelInputDecoder()));
             case DisconnectInputDecoder.TEMPLATE_ID -> onDisconnect(input.decode(new DisconnectInputDecoder()));
             case AuditInputDecoder.TEMPLATE_ID -> onAudit(input.decode(new AuditInputDecoder()));
             case RecoveryInputDecoder.TEMPLATE_ID ->

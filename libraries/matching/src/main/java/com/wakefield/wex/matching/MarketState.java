@@ -21,9 +21,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.stream.IntStream;
 import org.agrona.BitUtil;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -193,6 +195,19 @@ public final class MarketState implements AutoCloseable {
             }
         }
         return ids;
+    }
+
+    /** Call this after reading a snapshot. */
+    void rebuildLatestIdIndexes() {
+        IntStream.rangeClosed(1, orders.getHighestHandle())
+                .filter(handle ->
+                        Order.getOrderId(orders.getAddress(handle)) != Order.getFirstOrderId(orders.getAddress(handle)))
+                .boxed()
+                .sorted(Comparator.comparingLong(handle -> Order.getOrderId(orders.getAddress(handle))))
+                .forEach(handle -> {
+                    long order = orders.getAddress(handle);
+                    getSession(Order.getSession(order)).latestIds.addOrder(orders, Order.getOrderId(order), handle);
+                });
     }
 
     public long getMemberId(long order) {

@@ -2,8 +2,10 @@ package com.wakefield.wex.matching;
 
 import com.wakefield.wex.matching.book.RecordPool;
 import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Reason;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Removes the orders that mass cancels cover, in steps of bounded size. Until then, the {@link Matcher} keeps those
@@ -52,6 +54,11 @@ final class MassCanceler {
      * runs a step now, which bounds the work of this input.
      */
     void cancelOpenOrders(List<Session> sessions, Reason reason) {
+        cancelOpenOrders(sessions, null, reason);
+    }
+
+    /** Like {@link #cancelOpenOrders(List, Reason)}, but only in {@code book}, unless that is null. */
+    void cancelOpenOrders(List<Session> sessions, @Nullable OrderBook book, Reason reason) {
         boolean hasRunStep = false;
         for (Session session : sessions) {
             if (session.openOrderCount == 0) {
@@ -61,7 +68,9 @@ final class MassCanceler {
             massCancel.reason = reason;
             massCancel.session = session.id;
             massCancel.maxFirstOrderId = session.highestOrderId;
-            massCancel.endListingIndex = state.books.size();
+            massCancel.symbol = book == null ? Symbols.ALL : book.getSymbol();
+            massCancel.nextListingIndex = book == null ? 0 : book.getListingIndex();
+            massCancel.endListingIndex = book == null ? state.books.size() : book.getListingIndex() + 1;
             if (hasRunStep || !runFirstStep(session, massCancel)) {
                 state.addUnfinishedMassCancel(massCancel);
             }

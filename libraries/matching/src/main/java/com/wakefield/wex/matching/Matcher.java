@@ -99,7 +99,7 @@ final class Matcher {
     }
 
     /** Cancels all shares of a resting order that no request names. */
-    private void cancelRestingOrder(long book, int handle, Reason reason) {
+    void cancelRestingOrder(long book, int handle, Reason reason) {
         long order = orders.getAddress(handle);
         cancelDownTo(
                 state.getSession(Order.getSession(order)), book, state.orderIndex.getBucket(order), handle, 0, reason);
@@ -148,6 +148,7 @@ final class Matcher {
         int canceledQuantity = Order.getOpenQuantity(order) - openQuantity;
         long previousOrderId = Order.getOrderId(order);
         Order.setOrderId(order, request.orderId);
+        session.latestIds.addOrder(orders, request.orderId, handle);
         Book.recordEvent(book, reports.getTimestampNs());
         if (openQuantity == 0 || (price == Order.getPrice(order) && canceledQuantity >= 0)) {
             state.levels.reduceOrder(side, order, canceledQuantity);
@@ -276,11 +277,27 @@ final class Matcher {
             return NULL;
         }
         int handle = state.orderIndex.findInBucket(request.bucket, session.id, request.firstOrderId);
-        if (handle == NULL || Order.getListingIndex(orders.getAddress(handle)) != request.listingIndex) {
+        return isInBook(handle, request) ? handle : findTargetByLatestIdOrRefuse(session, request);
+    }
+
+    /** A replace must use the first ID, because a client relates it to its earlier partial cancels by that ID. */
+    private int findTargetByLatestIdOrRefuse(Session session, Request request) {
+        int handle =
+                state.rules.findsLatestOrderIds() ? session.latestIds.findOrder(orders, request.firstOrderId) : NULL;
+        if (!isInBook(handle, request)) {
             reports.reportRefused(session, request, ReportType.NOT_OPEN, Reason.NONE);
             return NULL;
         }
+        if (request.action == Request.REPLACE) {
+            reports.reportRefused(session, request, ReportType.REJECTED, Reason.INVALID_ORDER_ID);
+            return NULL;
+        }
+        request.bucket = state.orderIndex.getBucket(orders.getAddress(handle));
         return handle;
+    }
+
+    private boolean isInBook(int handle, Request request) {
+        return handle != NULL && Order.getListingIndex(orders.getAddress(handle)) == request.listingIndex;
     }
 
     private void matchOrder(Session session, long book, long incoming, int price, int limitKey) {

@@ -26,6 +26,8 @@ import java.nio.ByteOrder;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +72,8 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
         SweepMeter sweepMeter = new SweepMeter(state, reports);
         Matcher matcher = new Matcher(state, reports, bookEvents, sweepMeter);
         MassCanceler massCanceler = new MassCanceler(state, matcher, reports);
-        control = new MarketControl(state, massCanceler, reports, bookEvents);
+        control = new MarketControl(
+                state, massCanceler, new OperatorCanceler(state, matcher, massCanceler), reports, bookEvents);
         requests = new RequestQueue(state, matcher, massCanceler, sweepMeter, reports);
     }
 
@@ -240,21 +243,25 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
      * @return the next {@code startIndex}, or -1 after the last record
      */
     public int scanOrders(int startIndex, int maxCount, OrderScanVisitor visitor) {
-        checkUsable();
-        int recordCount = state.orders.getHighestHandle();
-        int endIndex = (int) Math.min(recordCount, (long) startIndex + maxCount);
-        for (int index = startIndex; index < endIndex; index++) {
-            long order = state.orders.getAddress(index + 1);
-            if (Order.getOpenQuantity(order) > 0) {
-                visitor.onOrder(
+        return scanRecords(
+                startIndex,
+                maxCount,
+                order -> visitor.onOrder(
                         Order.getListingIndex(order),
                         Order.getExchangeOrderId(order),
                         Side.get(Order.getSide(order)),
                         Order.getPrice(order),
-                        Order.getOpenQuantity(order));
+                        Order.getOpenQuantity(order)));
+    }
+
+    /** Like {@link #scanOrders}, but passes on only the order that has {@code exchangeOrderId}. */
+    public int findOrder(long exchangeOrderId, int startIndex, int maxCount, Consumer<OpenOrder> consumer) {
+        return scanRecords(startIndex, maxCount, order -> {
+            if (Order.getExchangeOrderId(order) == exchangeOrderId) {
+                long symbol = books.get(Order.getListingIndex(order)).getSymbol();
+                consumer.accept(new OpenOrder(Order.getSession(order), Order.getFirstOrderId(order), symbol));
             }
-        }
-        return endIndex == recordCount ? -1 : endIndex;
+        });
     }
 
     /**
@@ -299,6 +306,7 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
             throw new IllegalStateException("readSnapshot requires an engine that has had no input");
         }
         new SnapshotCodec(state).read(input);
+        state.rebuildLatestIdIndexes();
         reports.setPartition(state.partition);
     }
 
@@ -307,6 +315,19 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
     public void close() {
         isClosed = true;
         state.close();
+    }
+
+    private int scanRecords(int startIndex, int maxCount, LongConsumer orderVisitor) {
+        checkUsable();
+        int recordCount = state.orders.getHighestHandle();
+        int endIndex = (int) Math.min(recordCount, (long) startIndex + maxCount);
+        for (int index = startIndex; index < endIndex; index++) {
+            long order = state.orders.getAddress(index + 1);
+            if (Order.getOpenQuantity(order) > 0) {
+                orderVisitor.accept(order);
+            }
+        }
+        return endIndex >= recordCount ? -1 : endIndex;
     }
 
     private void beginInputs(long timestampNs) {

@@ -1,5 +1,6 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.matching.book.LatestIdIndex;
 import com.wakefield.wex.matching.book.NativeMemory;
 import com.wakefield.wex.matching.book.OrderList;
 import com.wakefield.wex.matching.book.RecordPool;
@@ -56,6 +57,8 @@ public final class Session {
 
     private String memberName = "";
 
+    final LatestIdIndex latestIds;
+
     /** Address of an array of {@link OrderList} headers, by listing index. Each list ascends by first order ID. */
     private long orderLists;
 
@@ -64,6 +67,7 @@ public final class Session {
     public Session(int id) {
         this.id = id;
         this.memberId = -id;
+        this.latestIds = new LatestIdIndex(id);
     }
 
     /** Returns an empty string until the journal has the name. */

@@ -4,6 +4,7 @@ import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.OperatorCancel;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.Prices;
@@ -180,10 +181,18 @@ final class RandomJournal {
     }
 
     /** Restrictions are lifted more often than they are imposed, so that books still grow. */
+    private OperatorCancel drawOperatorCancel(boolean isForMember) {
+        if (isForMember || targets.isEmpty()) {
+            return OperatorCancel.forMember(chooseValue(1, 2), random.nextInt(symbolCount + 2));
+        }
+        Target target = targets.get(targets.size() - 1 - random.nextInt(Math.min(targets.size(), 20)));
+        return OperatorCancel.forOrder(target.session(), target.firstOrderId(), target.symbol());
+    }
+
     private DirectBuffer drawControlInput() {
         int session = chooseSession();
         boolean cancelsOrders = occursOnceIn(massCancelInterval / 25);
-        return switch (random.nextInt(10)) {
+        return switch (random.nextInt(11)) {
             case 0 -> ControlInputs.encodeSymbolRules(chooseSymbol(), middlePrice, chooseValue(0, 0, 3, 333, 10_000));
             case 1 -> ControlInputs.encodeSessionRules(session, drawSessionRules());
             case 2 -> ControlInputs.encodeMarketHours(!cancelsOrders);
@@ -196,6 +205,7 @@ final class RandomJournal {
             case 7 ->
                 ControlInputs.encodeReferencePrice(random.nextInt(symbolCount + 2), middlePrice - random.nextInt(100));
             case 8 -> ControlInputs.encodeDelisting(random.nextInt(symbolCount + 2), occursOnceIn(10));
+            case 9 -> drawOperatorCancel(cancelsOrders).encodeInput();
             default -> ControlInputs.encodeRecovery(cancelsOrders ? random.nextInt(10) : 0);
         };
     }
@@ -234,6 +244,10 @@ final class RandomJournal {
             targets.add(target);
         } else if (!targets.isEmpty()) {
             target = targets.get(targets.size() - 1 - random.nextInt(Math.min(targets.size(), chooseValue(5, 5_000))));
+        }
+        if (action == Action.REPLACE && occursOnceIn(3)) {
+            // Later requests name the order by this replace's ID too.
+            targets.add(new Target(target.session(), target.symbol(), orderId, target.side()));
         }
         input.session(isFieldInvalid() ? chooseSession() : target.session())
                 .loginNumber(

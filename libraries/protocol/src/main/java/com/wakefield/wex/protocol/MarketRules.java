@@ -42,4 +42,9 @@ public final class MarketRules {
     public static long composeExchangeId(int partition, long ordinal) {
         return ordinal * MAX_PARTITION_COUNT + partition;
     }
+
+    /** Returns the partition that has assigned an exchange order ID or match ID. */
+    public static int getPartition(long exchangeId) {
+        return (int) (exchangeId % MAX_PARTITION_COUNT);
+    }
 }

@@ -66,6 +66,11 @@ public record PartitionRules(int version, int maxOpenOrdersPerSession, int maxOp
         return version >= 3;
     }
 
+    /** Before version 4, a cancel or replace that names an order by its latest ID gets {@code NOT_OPEN}. */
+    public boolean findsLatestOrderIds() {
+        return version >= 4;
+    }
+
     /** Before version 3, a partition keeps at most {@link MarketRules#LOGIN_HISTORY_SIZE} marks of a session. */
     public boolean hasFullLoginHistory() {
         return version >= 3;

@@ -19,6 +19,7 @@ import com.wakefield.wex.partition.MarketOperations.Command;
 import com.wakefield.wex.partition.MarketOperations.Outcome;
 import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
 import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
+import com.wakefield.wex.partition.admin.OrderFinder;
 import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.Recoveries;
@@ -66,6 +67,7 @@ final class CommandService {
     private final int tradingDay;
     private final int partition;
     private final List<MarketCommand> startOfDayCommands;
+    private final OrderFinder orderFinder;
     private final Worker worker;
     private final Timer stepTimer;
     private final Timer comparisonTimer;
@@ -89,6 +91,7 @@ final class CommandService {
         this.tradingDay = config.tradingDay();
         this.partition = partition;
         this.startOfDayCommands = config.startOfDayCommands();
+        this.orderFinder = new OrderFinder(loop, () -> getPrimaryState().getEngine());
         this.worker = loop.createWorker("reference-data");
         this.stepTimer = loop.createTimer(this::continuePendingCommand);
         this.comparisonTimer = loop.createTimer(this::reportDifferences);
@@ -101,7 +104,13 @@ final class CommandService {
     }
 
     void registerOperations(OperationRegistry registry) {
-        registry.registerAsync(MarketOperations.EXECUTE, this::executeCommand);
+        registry.registerAsync(
+                MarketOperations.EXECUTE, (operator, command) -> executeCommand(operator, command, List.of()));
+        registry.registerAsync(
+                MarketOperations.CANCEL_ORDERS,
+                (operator, request) -> executeCommand(
+                        operator, request.command(), List.of(request.cancel().encodeInput())));
+        orderFinder.registerOperations(registry);
         registry.register(
                 DeliveryOperations.READ_STREAM_ENDS, (operator, request) -> readStreamEnds(request.sessions()));
         registry.register(MarketOperations.READ_STATUS, (operator, request) -> readStatus());
@@ -173,7 +182,7 @@ final class CommandService {
         worker.submit(() -> files.listDifferences(status), differences -> onComplete.accept(status, differences));
     }
 
-    private CompletableFuture<Outcome> executeCommand(String operator, Command command) {
+    private CompletableFuture<Outcome> executeCommand(String operator, Command command, List<DirectBuffer> cancels) {
         MatchingEngine engine = getPrimaryState().getEngine();
         if (command.tradingDay() != tradingDay && command.tradingDay() != MarketOperations.ANY_DAY) {
             throw new OperationException("the trading day is " + tradingDay + ", not " + command.tradingDay());
@@ -190,7 +199,7 @@ final class CommandService {
                 command.commandId(),
                 replica.getServingEpoch(),
                 new ArrayDeque<>(),
-                encodeInputs(operator, command, hasEnded),
+                encodeInputs(operator, command, cancels, hasEnded),
                 new Outcome(new ArrayList<>(), tradingDay, hasEnded),
                 new CompletableFuture<>());
         pendingCommand = pending;
@@ -224,8 +233,9 @@ final class CommandService {
         }
     }
 
-    private static Queue<DirectBuffer> encodeInputs(String operator, Command command, boolean hasEnded) {
-        Queue<DirectBuffer> inputs = new ArrayDeque<>();
+    private static Queue<DirectBuffer> encodeInputs(
+            String operator, Command command, List<DirectBuffer> cancels, boolean hasEnded) {
+        Queue<DirectBuffer> inputs = new ArrayDeque<>(cancels);
         try {
             for (MarketCommand marketCommand : command.marketCommands()) {
                 if (marketCommand.action() == MarketCommand.Action.RENUMBER) {

@@ -6,6 +6,7 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.MarketCommand;
 import com.wakefield.wex.config.MemberRules;
 import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.protocol.OperatorCancel;
 import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.Symbols;
 import java.util.List;
@@ -15,6 +16,10 @@ public final class MarketOperations {
     /** Journals a command unless the journal has its ID, and replies once it is saved and applied. */
     public static final Operation<Command, Outcome> EXECUTE =
             new Operation<>("execute-command", Command.class, Outcome.class);
+
+    /** Like {@link #EXECUTE}, for a command that cancels orders. */
+    public static final Operation<CancelCommand, Outcome> CANCEL_ORDERS =
+            new Operation<>("cancel-orders", CancelCommand.class, Outcome.class);
 
     public static final Operation<Empty, PartitionStatus> READ_STATUS =
             new Operation<>("read-market-status", Empty.class, PartitionStatus.class);
@@ -48,6 +53,9 @@ public final class MarketOperations {
             return new Command(commandId, newTradingDay, text, configRevision, marketCommands);
         }
     }
+
+    /** {@code cancel} is journaled before the audit record of {@code command}. */
+    public record CancelCommand(Command command, OperatorCancel cancel) {}
 
     /**
      * The result of a journaled command.

@@ -81,7 +81,7 @@ final class SentRequest {
         boolean isAmended = overFix && answer.reportType() == ReportType.REPLACED && answer.leavesQuantity() == 0;
         boolean matchesQuantity = isAmended ? answer.quantity() >= quantity : answer.quantity() == quantity;
         return answer.symbol() == symbol
-                && (action == Action.CANCEL ? answer.firstOrderId() : answer.orderId()) == orderId
+                && (answer.orderId() == orderId || (action == Action.CANCEL && answer.firstOrderId() == orderId))
                 && (action != Action.ENTER || Hashes.combine(0, answerAttributes) == attributesHash)
                 && (isCancel() || (matchesQuantity && answer.price() == price));
     }

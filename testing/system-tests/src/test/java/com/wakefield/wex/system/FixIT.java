@@ -53,6 +53,7 @@ import quickfix.field.ExecID;
 import quickfix.field.ExecType;
 import quickfix.field.PossResend;
 import quickfix.field.SecondaryExecID;
+import quickfix.field.SecondaryOrderID;
 import quickfix.field.Side;
 import quickfix.field.Text;
 
@@ -156,6 +157,26 @@ class FixIT extends SystemTestBase {
                         + findPrimary("replica").get(0).get("name").asText()))
                 .contains(" short_sale=short capacity=riskless-principal account==1+1 tag=\"desk 4\"\n")
                 .contains("member-name session=2 member=member-2\n");
+    }
+
+    @Test
+    void shouldReportAnOperatorsCancelsToQuickFix() throws ConfigError {
+        runWex(START_COMMAND + allocatePorts());
+        try (QuickFixMember member = logOn("fix-1")) {
+            String first = member.sendOrderUntilNotBusy("first", Side.BUY, 1);
+            String second = member.sendOrderUntilNotBusy("second", Side.BUY, 1);
+
+            runWex("admin cancel-order --dir D "
+                    + member.listValues(ExecType.NEW, SecondaryOrderID.FIELD).get(1));
+            runWex("admin cancel-order --dir D --member member-1");
+
+            WexProcess.waitUntil("both cancels", () -> countReports(member, ExecType.CANCELED) == 2);
+            assertThat(member.listValues(ExecType.CANCELED, ClOrdID.FIELD)).containsExactly(second, first);
+            assertThat(member.listValues(ExecType.CANCELED, Text.FIELD)).containsOnly("operator cancel");
+            member.sendOrderUntilNotBusy("third", Side.BUY, 1);
+            assertThat(countReports(member, ExecType.NEW)).isEqualTo(3);
+            assertThat(member.getRejectsAndResets()).isEmpty();
+        }
     }
 
     @Test

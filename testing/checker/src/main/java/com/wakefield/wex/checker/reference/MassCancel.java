@@ -17,6 +17,8 @@ final class MassCancel {
     /** Of the sessions' oldest unfinished mass cancels, the one with the lowest rank runs the next step. */
     long rank;
 
+    long symbol;
+
     private final long maxFirstOrderId;
     private final Reason reason;
     private final List<ReferenceBook> books;
@@ -24,7 +26,6 @@ final class MassCancel {
     private long requestId;
     private int queuedUs;
     private long orderId;
-    private long symbol;
     private int bookIndex;
     private int canceledCount;
 

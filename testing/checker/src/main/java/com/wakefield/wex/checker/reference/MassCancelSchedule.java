@@ -1,5 +1,6 @@
 package com.wakefield.wex.checker.reference;
 
+import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Reason;
 import java.util.Collections;
 import java.util.Comparator;
@@ -8,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Decides which mass cancel runs a step, and when. */
 final class MassCancelSchedule {
@@ -36,9 +38,16 @@ final class MassCancelSchedule {
 
     /** Starts one for each selected session that has open orders. */
     void startUnrequested(Predicate<ReferenceSession> filter, Reason reason) {
+        startUnrequested(filter, null, reason);
+    }
+
+    /** Starts one for each selected session that has open orders, in {@code book} or, if that is null, in all. */
+    void startUnrequested(Predicate<ReferenceSession> filter, @Nullable ReferenceBook book, Reason reason) {
         List<Integer> ids = reporter.findSessions(filter.and(session -> session.openOrderCount > 0));
         for (int id : ids) {
-            MassCancel massCancel = new MassCancel(id, reporter.getSession(id).highestOrderId, reason, books, reporter);
+            MassCancel massCancel = new MassCancel(
+                    id, reporter.getSession(id).highestOrderId, reason, book == null ? books : List.of(book), reporter);
+            massCancel.symbol = book == null ? Symbols.ALL : book.getSymbol();
             if (id != ids.get(0) || mustWait(massCancel) || !massCancel.runStep()) {
                 addWaiting(massCancel);
             }

@@ -17,11 +17,13 @@ import com.wakefield.wex.protocol.codec.TimeInForce;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -41,12 +43,15 @@ public final class ReferenceBook {
     private final NavigableMap<Integer, ReferenceLevel> bids = new TreeMap<>(Comparator.reverseOrder());
     private final NavigableMap<Integer, ReferenceLevel> offers = new TreeMap<>();
     private final Int2ObjectHashMap<NavigableMap<Long, ReferenceOrder>> ordersBySession = new Int2ObjectHashMap<>();
+    private final Map<LatestId, ReferenceOrder> replacedOrders = new HashMap<>();
     private MarketStatus status;
     private long symbolSequence;
     private int lastTradePrice;
     private int lastTradeQuantity;
     private long volume;
     private long tradeCount;
+
+    private record LatestId(int session, long orderId) {}
 
     /** Creates a book outside any partition. The report fields that a partition assigns are then meaningless. */
     public ReferenceBook(long symbol, ReportListener listener) {
@@ -160,6 +165,7 @@ public final class ReferenceBook {
         reduceRestingOrder(order, losesPriority ? order.openQuantity : order.openQuantity - openQuantity);
 
         long previousOrderId = order.orderId;
+        replacedOrders.remove(new LatestId(session, previousOrderId));
         order.orderId = orderId;
         order.price = price;
         order.openQuantity = openQuantity;
@@ -176,10 +182,18 @@ public final class ReferenceBook {
                 addRestingOrder(order);
             }
         }
+        if (order.openQuantity > 0) {
+            replacedOrders.put(new LatestId(session, orderId), order);
+        }
     }
 
     ReferenceOrder getOrder(int session, long firstOrderId) {
         return Objects.requireNonNull(getOrders(session).get(firstOrderId));
+    }
+
+    /** Returns the open order of {@code session} that a replace has last given {@code orderId}, if any. */
+    Optional<ReferenceOrder> findByLatestId(int session, long orderId) {
+        return Optional.ofNullable(replacedOrders.get(new LatestId(session, orderId)));
     }
 
     /** Returns the lowest first ID among the open orders of {@code session}, or 0. */
@@ -384,6 +398,7 @@ public final class ReferenceBook {
         if (order.openQuantity == 0) {
             level.removeOrder(order);
             getOrders(order.session).remove(order.firstOrderId);
+            replacedOrders.remove(new LatestId(order.session, order.orderId));
             reporter.countOpenOrders(order.session, -1);
         }
         if (level.getOrderCount() == 0) {

@@ -24,6 +24,7 @@ import com.wakefield.wex.protocol.codec.TimeInForce;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -150,7 +151,7 @@ public final class ReferenceExchange implements InputHandler {
         } else if (request.action() == Action.MASS_CANCEL) {
             market.massCancels.startRequested(new MassCancel(input, List.of(book), reporter));
         } else if (!book.isOpen(session, request.firstOrderId())) {
-            refuseRequest(input, ReportType.NOT_OPEN, Reason.NONE);
+            executeByLatestId(input, book);
         } else if (request.action() == Action.CANCEL) {
             book.cancelOrder(session, request.firstOrderId(), request.quantity(), Reason.NONE);
         } else {
@@ -161,6 +162,18 @@ public final class ReferenceExchange implements InputHandler {
             } else if (admitOrder(input, book, order.side, order.flags, order.filledQuantity)) {
                 book.replaceOrder(session, order.firstOrderId, request.orderId(), request.quantity(), request.price());
             }
+        }
+    }
+
+    private void executeByLatestId(OrderInputDecoder input, ReferenceBook book) {
+        RequestDecoder request = input.request();
+        Optional<ReferenceOrder> order = book.findByLatestId(input.session(), request.firstOrderId());
+        if (order.isEmpty() || reporter.rules.version() < 4) {
+            refuseRequest(input, ReportType.NOT_OPEN, Reason.NONE);
+        } else if (request.action() == Action.CANCEL) {
+            book.cancelOrder(input.session(), order.get().firstOrderId, request.quantity(), Reason.NONE);
+        } else {
+            refuseRequest(input, ReportType.REJECTED, Reason.INVALID_ORDER_ID);
         }
     }
 

@@ -18,6 +18,7 @@ import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.MarkInputDecoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
 import com.wakefield.wex.protocol.codec.MemberNameInputDecoder;
+import com.wakefield.wex.protocol.codec.OperatorCancelInputDecoder;
 import com.wakefield.wex.protocol.codec.PartitionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
@@ -71,6 +72,7 @@ final class ReferenceMarket {
         addHandler(new SessionRulesInputDecoder(), this::setSessionRules);
         addHandler(new MemberNameInputDecoder(), name -> addSession(name.session()).memberName = name.member());
         addHandler(new LoginInputDecoder(), this::logIn);
+        addHandler(new OperatorCancelInputDecoder(), this::cancelForOperator);
         addHandler(new MarkInputDecoder(), this::recordRefusals);
         addHandler(new DisconnectInputDecoder(), this::cancelDisconnected);
         addHandler(
@@ -180,6 +182,15 @@ final class ReferenceMarket {
         ReferenceSession session = reporter.getSession(mark.session());
         if (session.loginNumber != 0 && session.loginNumber == mark.loginNumber()) {
             session.highestRefusedOrderId = Math.max(session.highestRefusedOrderId, mark.highestOrderId());
+        }
+    }
+
+    private void cancelForOperator(OperatorCancelInputDecoder cancel) {
+        ReferenceBook book = booksBySymbol.get(cancel.symbol());
+        if (cancel.session() == 0 && (book != null || cancel.symbol() == Symbols.ALL)) {
+            massCancels.startUnrequested(session -> session.belongsTo(cancel.memberId()), book, Reason.OPERATOR_CANCEL);
+        } else if (book != null && book.isOpen(cancel.session(), cancel.firstOrderId())) {
+            book.cancelOrder(cancel.session(), cancel.firstOrderId(), 0, Reason.OPERATOR_CANCEL);
         }
     }
 
