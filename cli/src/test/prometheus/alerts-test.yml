@@ -123,6 +123,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'wex_missed_deadlines_total{node="replica-0-0"}', values: '0+100x20' }
+      - { series: 'wex_missed_deadlines_total{node="gateway-0"}', values: '0x18 5000 5000' }
+    alert_rule_test:
+      - alertname: WexMissedDeadlines
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: warning, node: replica-0-0 }
+            exp_annotations:
+              summary: "Orders keep missing their deadline at replica-0-0: a link, a disk or a machine is too slow for transit_allowance_ms"
+
+  - interval: 1m
+    input_series:
       - { series: 'wex_stage_latency_seconds_bucket{node="gateway-0", stage="order", le="0.05"}', values: '0+900x20' }
       - { series: 'wex_stage_latency_seconds_bucket{node="gateway-0", stage="order", le="0.1"}', values: '0+1000x20' }
       - { series: 'wex_stage_latency_seconds_bucket{node="gateway-0", stage="order", le="+Inf"}', values: '0+1000x20' }

@@ -44,3 +44,13 @@ test=gateway.ClientLibraryTest#shouldNotCancelLaterOrdersWhenTheLibraryResendsAM
 define_mutation never-resubscribe FeedClient \
   'subscriptions.values().forEach(FeedClient.this::requestImage);' \
   'subscriptions.values().stream().filter(each -> !each.hasImage).forEach(FeedClient.this::requestImage);'
+
+# Deadlines
+test=gateway.DeadlineTest#shouldCountADelayBeforeTheGatewayFromTheLibrarysSendTime \
+  define_mutation send-no-deadline DeadlineClock \
+  'return gatewayClock.hasSample()' \
+  'return false'
+test=gateway.DeadlineTest#shouldNotRefuseTheOrdersOfADistantMember \
+  define_mutation count-distance-toward-the-deadline DeadlineClock \
+  'arrivalOffsetNs - gatewayClock.toPeerTimeNs(0) + ' \
+  ''

@@ -10,9 +10,10 @@ test=testsupport.HandshakeTest#shouldRefuseANodeOfAnotherDayOrReplicaSetByName \
   'replicaSet.equals(other.replicaSet)' 'true'
 
 # Overload
-test=gateway.SlowNetworkTest#shouldNeitherRefuseOrdersNorElectBecauseOfDistance \
-  define_mutation count-the-wire-as-waiting LinkProber \
-  '+ getPathDelayNs()' ''
+test=gateway.DeadlineTest#shouldRefuseNothingWhileAMachineIsStoppedHalfOfTheTime \
+  define_mutation count-a-pause-as-waiting RunningClock \
+  'if (nowNs > pauseStartNs)' \
+  'if (nowNs < 0)'
 test=ReplicationScenarioTest#shouldStopSequencingOrdersOnceAnEntryIsOverdue \
   define_mutation forward-into-a-stall QueueDelayController \
   'return getOldestAgeNs(nowNs) - pathDelayNs > MAX_QUEUED_NS;' 'return false;'

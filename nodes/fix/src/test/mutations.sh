@@ -8,14 +8,13 @@ test=fix.FailoverTest#shouldMassCancelBeforeTheReplayOfAShardWithAnEarlierClock 
 # Overload
 test=fix.OverloadTest#shouldRefuseOrdersButNotCancelsThatQueuedForSlowBackups \
   define_mutation forward-old-fix-orders SessionServer \
-  'Requests.isCancel(request.action()) ? 0 : admission.measureSavedOrder()' \
-  'Requests.isCancel(request.action()) ? 0 : 0 * admission.measureSavedOrder()'
+  'admission.admitSavedOrder(waitNs)' '0 * admission.admitSavedOrder(waitNs)'
 test=fix.OverloadTest#shouldReportTheWaitInTheShardAndAddItToTheWaitAtTheOrderGateway \
-  define_mutation forget-the-wait-in-a-fix-shard NativeLink \
-  '.queuedUs(queuedUs)' '.queuedUs(0)'
+  define_mutation forget-the-deadline-in-a-fix-shard NativeLink \
+  '.deadlineNs(gatewayDeadlineNs)' ''
 test=fix.OverloadTest#shouldRefuseOrdersButNotCancelsThatWaitedInThePausedProxyOfABackup \
   define_mutation forget-the-wait-in-a-fix-proxy SocketProxy \
-  'loop.getNowNs() - member.getArrivalNs()' '0'
+  'member.getArrivalNs()' 'loop.getNowNs()'
 test=fix.FailoverTest#shouldAnswerBusyForAnOrderThatWasSentToAPausedPrimaryAfterTheTakeover \
   define_mutation trade-an-order-that-a-fix-engine-resends SessionProtocol \
   'fields.getEpochMilli(FIX44Tags.OrigSendingTime) <= logonTimeMs' 'false' \

@@ -37,18 +37,24 @@ define_mutation refuse-cancels PendingInputQueue \
   'Requests.isCancel(' 'java.util.Objects.isNull('
 test=gateway.QueueLimitTest#shouldRefuseAnOrderButNoCancelFromTheSocketOfAPausedGateway \
   define_mutation ignore-the-wait-in-a-members-socket MemberConnection \
-  'Math.min(connection.getArrivalNs(),' 'Math.min(loop.getNowNs(),'
+  'frame.decode(requestDecoder), connection.getArrivalNs()' 'frame.decode(requestDecoder), loop.getNowNs()'
 test=gateway.CancelFloodTest#shouldNotAgeOtherMembersOrdersWhileReadingAFlood \
   define_mutation read-a-flood-without-a-quota MemberConnection \
   'connection.enableReadQuota();' ''
-define_mutation forget-the-age-of-a-resent-order InputWindow \
-  'batchStartNs - inputs.getBuffer().getLong(slotOffset + ARRIVAL_OFFSET)' '0'
+test=gateway.QueueLimitTest#shouldRefuseAnOrderThatIsResentAfterASlowFailover \
+  define_mutation forget-the-deadline-of-a-forwarded-order InputWindow \
+  'toPeerTimeNs(deadlineNs)' \
+  'toPeerTimeNs(Long.MAX_VALUE / 2)'
+test=gateway.DeadlineTest#shouldForwardToASilentPrimaryUntilTheOldestInputIsPastItsDeadline \
+  define_mutation take-a-silent-primary-for-a-queue InputWindow \
+  '<= limits.getMaxDelayNs()' \
+  '<= OrderLimits.MAX_QUEUED_NS'
 test=gateway.QueueLimitTest#shouldAddTheWaitsOfAllStages \
   define_mutation ignore-the-wait-that-a-member-states RequestRouter \
-  'MICROSECONDS.toNanos(message.queuedUs())' '0'
+  'setLimits(message.queuedUs(),' 'setLimits(0,'
 test=gateway.OverloadTest#shouldRefuseOrdersButHoldCancelsWhileAPartitionIsDown \
   define_mutation hold-orders-without-a-limit SessionRoute \
-  'pendingInputs.expireOrders(loop.getNowNs() - maxQueuedNs, expiryHandler);' ''
+  'pendingInputs.expireOrders(overduePredicate, expiryHandler);' ''
 test=ReplicationScenarioTest#shouldAcknowledgeWithoutAGapWhileOneBackupIsFrozen \
   define_mutation never-hedge ReportSourceSelector \
   'else if (decideHedge())' 'else if (false)'

@@ -15,18 +15,20 @@ test=gateway.StalledReplayTest#shouldReplayFromMemoryBehindTwoStalledReplays \
   'if (loading) {' 'if (loading) { if (!replays.isEmpty()) { return false; }'
 
 # Overload
-define_mutation sequence-old-orders InputReceiver \
-  'queuedUs > MarketRules.MAX_QUEUED_US' 'false'
+define_mutation sequence-old-orders InputBatch \
+  'queuedNs > OrderLimits.MAX_QUEUED_NS' 'false'
 test=gateway.QueueLimitTest#shouldRefuseOnlyTheOldOrdersFromTheSocketOfAPausedPrimary \
-  define_mutation ignore-the-wait-in-the-primarys-socket InputReceiver \
-  'expectedArrivalNs = time.expectedArrivalNs();' ''
+  define_mutation ignore-the-deadline-at-the-primary InputBatch \
+  'queuedNs = limits.computeQueuedNs(queuedNs, deadlineNs);' \
+  ''
 test=ReplicationScenarioTest#shouldExpireAnOrderOfAGatewayThatHasNotHeardOfTheStall \
-  define_mutation sequence-orders-in-a-stall InputReceiver \
-  '|| refusesOrders' ''
+  define_mutation sequence-orders-in-a-stall InputBatch \
+  'backlogDelayNs = backlog.getDelayNs();' \
+  'backlogDelayNs = 0;'
 test=gateway.QueueLimitTest#shouldRefuseAtOnceAtAnIdleGatewayWhileTheEntryOfAnotherIsOverdue \
-  define_mutation ignore-an-overdue-entry StallDetector \
-  'entries.isOverdue(nowNs) ||' '' \
-  'entries.getQueueDelayNs(nowNs) > 2 * QueueDelayController.MAX_QUEUED_NS ||' ''
+  define_mutation ignore-an-overdue-entry BacklogMonitor \
+  'entries.isOverdue(runningNs) ||' \
+  ''
 
 # Cut links
 test=gateway.NetworkCutTest#shouldHandOverToAReachableReplicaWhenNoGatewayReachesThePrimary \

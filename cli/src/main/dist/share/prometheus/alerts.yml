@@ -115,6 +115,13 @@ groups:
         annotations:
           summary: "Partition {{ $labels.partition }} answers {{ $value | humanizePercentage }} of requests with busy"
 
+      - alert: WexMissedDeadlines
+        expr: rate(wex_missed_deadlines_total[1m]) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Orders keep missing their deadline at {{ $labels.node }}: a link, a disk or a machine is too slow for transit_allowance_ms"
+
       - alert: WexSlowAcknowledgements
         expr: histogram_quantile(0.99, sum by (node, le) (rate(wex_stage_latency_seconds_bucket{stage="order"}[1m]))) > 0.05
         for: 1m

@@ -43,6 +43,8 @@
     <field name="highestSentOrderId" id="6" type="OptionalInt64" sinceVersion="2" description="As in OrderRequest."/>
     <field name="firstLoginNumber" id="7" type="OptionalInt32" sinceVersion="2" description="As in OrderRequest."/>
     <field name="expired" id="8" type="BooleanType" sinceVersion="2" description="An enter or replace waited too long."/>
+    <field name="deadlineNs" id="9" type="OptionalInt64" sinceVersion="4"
+      description="From a gateway: of an enter or replace, on the primary's monotonic clock. 0 in the journal."/>
   </sbe:message>
 
   <sbe:message name="ContinueInput" id="34" description="Runs one step of an unfinished mass cancel."/>

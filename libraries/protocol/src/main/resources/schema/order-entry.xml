@@ -119,6 +119,8 @@
       description="Of a mass cancel: the login on which it was first sent. Negated if that had the same clientId."/>
     <field name="queuedUs" id="4" type="OptionalUint16" sinceVersion="2"
       description="How long the request has already waited, as in a FIX gateway. It counts toward the 5 ms limit."/>
+    <field name="deadlineNs" id="5" type="OptionalInt64" sinceVersion="4"
+      description="On the clock of TimeReply. An enter or replace takes no effect later. If 0, it counts from the arrival."/>
   </sbe:message>
 
   <!-- Replicas hash and store this block, so it never changes. A new field is an attribute. -->
@@ -157,4 +159,15 @@
 
   <sbe:message name="StopSending" id="24" sinceVersion="4"
     description="From a gateway that is about to disconnect. The member echoes it after its last request."/>
+
+  <sbe:message name="TimeRequest" id="27" sinceVersion="4" description="From a member that states deadlines.">
+    <field name="clientTimeNs" id="1" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="TimeReply" id="28" sinceVersion="4">
+    <field name="clientTimeNs" id="1" type="int64" description="Of the TimeRequest."/>
+    <field name="earliestArrivalNs" id="2" type="int64" description="Of the TimeRequest, on the clock of timeNs."/>
+    <field name="timeNs" id="3" type="int64" description="The gateway's monotonic clock, valid on this connection."/>
+    <field name="maxDelayNs" id="4" type="int64" description="5 ms plus transit_allowance_ms."/>
+  </sbe:message>
 </sbe:messageSchema>

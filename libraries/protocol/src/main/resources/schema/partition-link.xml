@@ -93,12 +93,9 @@
     <field name="gatewayCount" id="4" type="OptionalUint16" sinceVersion="3" description="Of a primary: the gateways that it hears from, or 0 if unknown."/>
   </sbe:message>
 
-  <sbe:message name="InputTime" id="61" sinceVersion="2" description="From a gateway or FIX gateway, for the inputs that follow.">
-    <field name="expectedArrivalNs" id="1" type="int64"
-      description="On the receiver's monotonic clock. Any later time adds to an input's queuedUs."/>
-    <field name="pathDelayNs" id="2" type="OptionalInt64" sinceVersion="3"
-      description="The estimated part of expectedArrivalNs. The inputs can have arrived this much earlier."/>
-    <field name="maxQueuedNs" id="3" type="OptionalInt64" sinceVersion="3" description="The inputs' wait in forwarding replicas."/>
+  <sbe:message name="InputTime" id="61" sinceVersion="2" description="From a gateway, for the inputs that follow.">
+    <field name="sentNs" id="1" type="int64" description="A lower bound, on the primary's monotonic clock."/>
+    <field name="queuedNs" id="2" type="int64" description="The inputs' wait since then, in the gateway and in forwarding replicas."/>
   </sbe:message>
 
   <sbe:message name="StallStatus" id="62" sinceVersion="2" description="From a replica, on each change.">

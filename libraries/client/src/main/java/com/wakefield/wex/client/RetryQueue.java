@@ -21,6 +21,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 /** Decides when a request is answered, and what is safe to send after a new login. */
 final class RetryQueue {
     private final UnansweredRequests requests;
+    private final DeadlineClock deadlineClock;
     private final OrderRequestEncoder encoder = new OrderRequestEncoder();
     private final Long2ObjectHashMap<MassCancel> massCancelsByRequestId = new Long2ObjectHashMap<>();
     private final Long2ObjectHashMap<Attributes> attributesByRequestId = new Long2ObjectHashMap<>();
@@ -55,7 +56,8 @@ final class RetryQueue {
     }
 
     /** {@code highestSentOrderId} is that of the session's earlier processes, or 0. */
-    RetryQueue(long firstRequestId, long highestSentOrderId) {
+    RetryQueue(long firstRequestId, long highestSentOrderId, DeadlineClock deadlineClock) {
+        this.deadlineClock = deadlineClock;
         this.highestOrderId = highestSentOrderId;
         this.highestSentOrderId = highestSentOrderId;
         this.requests = new UnansweredRequests(firstRequestId);
@@ -172,7 +174,11 @@ final class RetryQueue {
         RequestDecoder request = stored.getRequest();
         Attributes attributes = getAttributes(request);
         Requests.copy(
-                request, connection.append(encoder, attributes.getLength()).request());
+                request,
+                connection
+                        .append(encoder, attributes.getLength())
+                        .deadlineNs(deadlineClock.computeDeadlineNs())
+                        .request());
         attributes.copyTo(encoder.buffer(), encoder.limit());
         if (Requests.isCancel(request.action())) {
             // The gateway does not know the orders that were withdrawn, or refused on an earlier connection.

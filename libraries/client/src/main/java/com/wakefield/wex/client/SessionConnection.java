@@ -20,6 +20,7 @@ import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.StopSendingDecoder;
 import com.wakefield.wex.protocol.codec.StopSendingEncoder;
 import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
+import com.wakefield.wex.protocol.codec.TimeReplyDecoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.ConnectionOptions;
@@ -56,6 +57,8 @@ final class SessionConnection implements ConnectionHandler {
     private final Refusal refusal = new Refusal();
     private final Timer staleOrderTimer;
     private final ReportDecoder reportDecoder = new ReportDecoder();
+    private final DeadlineClock deadlineClock;
+    private final TimeReplyDecoder timeReplyDecoder = new TimeReplyDecoder();
     private final Connector connector;
     private final GatewayFinder gatewayFinder;
     private final long clientId;
@@ -76,7 +79,13 @@ final class SessionConnection implements ConnectionHandler {
 
     private int failedAttemptCount;
 
-    SessionConnection(EventLoop loop, SessionOptions options, SessionListener listener, RetryQueue retryQueue) {
+    SessionConnection(
+            EventLoop loop,
+            SessionOptions options,
+            SessionListener listener,
+            RetryQueue retryQueue,
+            DeadlineClock deadlineClock) {
+        this.deadlineClock = deadlineClock;
         this.options = options;
         this.listener = listener;
         this.retryQueue = retryQueue;
@@ -143,6 +152,7 @@ final class SessionConnection implements ConnectionHandler {
         closed = true;
         loggedIn = false;
         staleOrderTimer.cancel();
+        deadlineClock.stop();
         connector.close();
     }
 
@@ -153,6 +163,7 @@ final class SessionConnection implements ConnectionHandler {
         failedAttemptCount = 0;
         caughtUp = false;
         replayProgress.reset();
+        deadlineClock.start(connection);
         gatewayFinder.enableQueries(connection, connector.getEndpoint(), options.gateways());
         positions.appendResumeMessages(connection, openingLoginNumbersByPartition::get);
         connection
@@ -173,6 +184,7 @@ final class SessionConnection implements ConnectionHandler {
             case StreamOpenedDecoder.TEMPLATE_ID -> onStreamOpened(frame.decode(new StreamOpenedDecoder()));
             case LoginAcceptedDecoder.TEMPLATE_ID -> onLoginAccepted(connection, frame);
             case LoginRejectedDecoder.TEMPLATE_ID -> onLoginRejected(frame.decode(new LoginRejectedDecoder()));
+            case TimeReplyDecoder.TEMPLATE_ID -> deadlineClock.onReply(frame.decode(timeReplyDecoder));
             case GatewayQueryDecoder.TEMPLATE_ID -> gatewayFinder.forwardQuery(frame);
             case StopSendingDecoder.TEMPLATE_ID -> {
                 loggedIn = false;
@@ -190,6 +202,7 @@ final class SessionConnection implements ConnectionHandler {
     public void onClose(Connection connection, DisconnectReason reason, String message) {
         loggedIn = false;
         gatewayFinder.stopQueries();
+        deadlineClock.stop();
         if (closed) {
             return;
         }

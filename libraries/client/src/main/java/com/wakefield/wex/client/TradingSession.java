@@ -35,6 +35,7 @@ public final class TradingSession implements AutoCloseable {
     public static final String SESSION_IN_USE_CAUSE = "another client is logged in";
 
     private final EventLoop loop;
+    private final DeadlineClock deadlineClock;
     private final RetryQueue retryQueue;
     private final SessionConnection connection;
     private final UnsafeBuffer requestBuffer = new UnsafeBuffer(new byte[RequestEncoder.ENCODED_LENGTH]);
@@ -43,9 +44,30 @@ public final class TradingSession implements AutoCloseable {
 
     public TradingSession(EventLoop loop, SessionOptions options, SessionListener listener) {
         this.loop = loop;
+        deadlineClock = new DeadlineClock(loop);
         // Starting from the time keeps request IDs distinct from those in the replayed reports of an earlier process.
-        retryQueue = new RetryQueue(loop.getClock().getWallClockNs(), options.highestSentOrderId());
-        connection = new SessionConnection(loop, options, listener, retryQueue);
+        retryQueue = new RetryQueue(loop.getClock().getWallClockNs(), options.highestSentOrderId(), deadlineClock);
+        connection = new SessionConnection(loop, options, listener, retryQueue, deadlineClock);
+    }
+
+    /**
+     * Lowers the exchange's {@code transit_allowance_ms} for later orders. A higher value has no effect.
+     *
+     * @throws IllegalArgumentException if {@code allowanceMs} is negative
+     */
+    public void setTransitAllowanceMs(int allowanceMs) {
+        if (allowanceMs < 0) {
+            throw new IllegalArgumentException("allowanceMs " + allowanceMs + " is negative");
+        }
+        deadlineClock.setTransitAllowanceMs(allowanceMs);
+    }
+
+    /**
+     * Returns how long after it is sent an enter or replace can still take effect: the lowest recent round trip, 5 ms,
+     * and the transit allowance. Requires {@link #isLoggedIn}.
+     */
+    public long getMaxOrderDelayNs() {
+        return deadlineClock.getMaxOrderDelayNs();
     }
 
     /** Enters a limit order. */
@@ -210,9 +232,8 @@ public final class TradingSession implements AutoCloseable {
         if (retryQueue.size() >= MAX_UNANSWERED_COUNT) {
             throw new IllegalStateException(MAX_UNANSWERED_COUNT + " requests are already unanswered");
         }
-        // The loop's time is old if the application has not run it lately, which matters for an order that must wait.
-        long nowNs = connection.isLoggedIn() ? loop.getNowNs() : loop.refreshTime();
-        StoredRequest stored = retryQueue.add(request, attributes, isNew, nowNs);
+        // The loop's time is old if the application has not run it lately, or is in a slow callback.
+        StoredRequest stored = retryQueue.add(request, attributes, isNew, loop.refreshTime());
         connection.send(stored);
         return stored.getRequest().requestId();
     }

@@ -15,6 +15,8 @@ import java.time.ZoneId;
  * @param warmUp whether nodes load their order path at start, and compile it on hosts that have the cores for that
  * @param feedIntervalMs how often a publisher passes each changed book to the relay tree
  * @param timeZone the exchange's, for times of day such as those of ITCH
+ * @param transitAllowanceMs how long an order may be on links, in syncs and in paused machines, besides its 5 ms in
+ *     queues
  */
 public record ClusterSettings(
         boolean syncBeforeAck,
@@ -27,9 +29,12 @@ public record ClusterSettings(
         long fixStateBytes,
         boolean warmUp,
         int feedIntervalMs,
-        ZoneId timeZone) {
+        ZoneId timeZone,
+        int transitAllowanceMs) {
     /** Leaves most of the second in which a feed must catch up to the subscriber's own delays. */
     private static final int MAX_FEED_INTERVAL_MS = 250;
+
+    private static final int MAX_TRANSIT_ALLOWANCE_MS = 10_000;
 
     public static final ClusterSettings DEFAULTS = new ClusterSettings(
             true,
@@ -42,7 +47,8 @@ public record ClusterSettings(
             0,
             true,
             10,
-            ZoneId.of("America/New_York"));
+            ZoneId.of("America/New_York"),
+            25);
 
     public ClusterSettings {
         requirePositive("snapshot_interval_bytes", snapshotIntervalBytes);
@@ -58,6 +64,10 @@ public record ClusterSettings(
         if (feedIntervalMs < 1 || feedIntervalMs > MAX_FEED_INTERVAL_MS) {
             throw new IllegalArgumentException(
                     "feed_interval_ms = " + feedIntervalMs + " must be from 1 to " + MAX_FEED_INTERVAL_MS);
+        }
+        if (transitAllowanceMs < 0 || transitAllowanceMs > MAX_TRANSIT_ALLOWANCE_MS) {
+            throw new IllegalArgumentException(
+                    "transit_allowance_ms = " + transitAllowanceMs + " must be from 0 to " + MAX_TRANSIT_ALLOWANCE_MS);
         }
     }
 

@@ -3,11 +3,15 @@ package com.wakefield.wex.transport;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.wakefield.wex.transport.timing.OrderLimits;
+
 /**
  * Bounds how long the input of one socket has waited: no longer than since the socket was last seen empty.
  *
  * <p>A long wait or a burst can fill the receive buffer. More old input then waits at the sender, and follows with gaps
- * in which the socket is empty. TCP sends such input in full segments, so a shorter read shows that it has ended.
+ * in which the socket is empty. TCP sends such input in full segments, so a shorter read shows that it has ended. A few
+ * small writes are enough to fill the sender's congestion window, because the kernel delays its acknowledgements while
+ * the socket is not read.
  */
 public final class ArrivalEstimator {
     /** Less than this cannot have filled a receive buffer. */
@@ -23,13 +27,17 @@ public final class ArrivalEstimator {
      */
     private static final long REFILL_DELAY_NS = MICROSECONDS.toNanos(250);
 
-    /** A smaller error is not worth a system call. */
-    private static final long SLOW_ITERATION_NS = MILLISECONDS.toNanos(2);
+    /** Four requests, in the fewest segments that a congestion window holds. */
+    private static final int MIN_CONGESTION_WINDOW_LENGTH = 250;
+
+    /** The read or the first answer acknowledges a full congestion window, and the sender's next input follows. */
+    private static final long ACKNOWLEDGEMENT_DELAY_NS = MILLISECONDS.toNanos(2);
 
     private static final long NO_OVERFLOW = Long.MIN_VALUE;
 
     private final EventLoop loop;
     private long arrivalNs;
+    private long readNs;
     private long emptySinceNs;
 
     /** Whether the socket may hold input that was not read since. */
@@ -37,6 +45,7 @@ public final class ArrivalEstimator {
 
     private long backlogLength;
     private boolean hasLongWait;
+    private boolean hasFilledCongestionWindow;
 
     /** What has been read since the socket was last empty. */
     private long runLength;
@@ -56,9 +65,14 @@ public final class ArrivalEstimator {
         arrivalNs = emptySinceNs;
         backlogLength += length;
         long nowNs = loop.getNowNs();
-        if (!hasLongWait
-                && backlogLength >= MIN_OVERFLOW_LENGTH
-                && nowNs - arrivalNs > QueueDelayController.MAX_QUEUED_NS) {
+        readNs = nowNs;
+        boolean isLate = nowNs - arrivalNs > OrderLimits.MAX_QUEUED_NS;
+        boolean awaitsRefill = isLate && !hasFilledCongestionWindow && backlogLength >= MIN_CONGESTION_WINDOW_LENGTH;
+        if (awaitsRefill) {
+            hasFilledCongestionWindow = true;
+            overflowEndNs = Math.max(overflowEndNs, nowNs + ACKNOWLEDGEMENT_DELAY_NS);
+        }
+        if (isLate && !hasLongWait && backlogLength >= MIN_OVERFLOW_LENGTH) {
             hasLongWait = true;
             overflowEndNs = nowNs + Math.min(nowNs - arrivalNs, MAX_OVERFLOW_DURATION_NS);
         }
@@ -66,7 +80,7 @@ public final class ArrivalEstimator {
         if (hasUnreadInput && runLength >= MIN_OVERFLOW_LENGTH) {
             overflowEndNs = Math.max(overflowEndNs, nowNs + REFILL_DELAY_NS);
         }
-        boolean isShort = length < MIN_FULL_SEGMENT_LENGTH && !hasUnreadInput;
+        boolean isShort = length < MIN_FULL_SEGMENT_LENGTH && !hasUnreadInput && !awaitsRefill;
         hasUnreadInput = filledBuffer;
         if (!filledBuffer && (isShort || nowNs >= overflowEndNs)) {
             endBacklog(nowNs);
@@ -78,7 +92,7 @@ public final class ArrivalEstimator {
      */
     public void onReadEnd(Socket socket) {
         if (hasUnreadInput) {
-            onReadEnabled(socket);
+            checkEmpty(socket, readNs);
         }
     }
 
@@ -90,32 +104,21 @@ public final class ArrivalEstimator {
 
     /** Call this when the loop polls {@code socket} again. If it is empty, later input has not waited meanwhile. */
     public void onReadEnabled(Socket socket) {
-        if (!socket.mayHaveInput()) {
-            hasUnreadInput = false;
-            if (loop.getNowNs() >= overflowEndNs) {
-                endBacklog(loop.getNowNs());
-            }
-        }
-    }
-
-    /**
-     * Call this before writing to {@code socket}. The peer may answer the write before the next poll, and that answer
-     * must not count as having waited through a slow iteration.
-     */
-    public void onWrite(Socket socket) {
-        long nowNs = loop.getNowNs();
-        if (loop.hasPauseDetection()
-                && nowNs - Math.max(emptySinceNs, loop.getEarliestArrivalNs()) > SLOW_ITERATION_NS
-                && !hasUnreadInput
-                && nowNs >= overflowEndNs
-                && !socket.mayHaveInput()) {
-            endBacklog(nowNs);
-        }
+        checkEmpty(socket, loop.getNowNs());
     }
 
     /** Returns the earliest time at which the input of the latest read can have arrived. */
     public long getArrivalNs() {
         return arrivalNs;
+    }
+
+    private void checkEmpty(Socket socket, long timeNs) {
+        if (!socket.mayHaveInput()) {
+            hasUnreadInput = false;
+            if (timeNs >= overflowEndNs) {
+                endBacklog(timeNs);
+            }
+        }
     }
 
     private void applyEmptyPolls() {
@@ -129,6 +132,7 @@ public final class ArrivalEstimator {
         emptySinceNs = timeNs;
         backlogLength = 0;
         hasLongWait = false;
+        hasFilledCongestionWindow = false;
         overflowEndNs = NO_OVERFLOW;
     }
 }

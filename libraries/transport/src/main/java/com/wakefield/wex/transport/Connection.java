@@ -15,6 +15,7 @@ import com.wakefield.wex.protocol.codec.HeartbeatEncoder;
 import java.io.IOException;
 import java.util.Deque;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -27,10 +28,13 @@ import org.jspecify.annotations.Nullable;
  * discarded.
  */
 public final class Connection {
+    /** The frames that are handled in one step of the event loop's running clock. */
+    public static final int STEP_LENGTH = 4 * 1024;
+
     private static final int MAX_HANDSHAKE_FRAME_LENGTH = 1024;
     private static final int MAX_DISCONNECT_MESSAGE_LENGTH = 512;
 
-    /** A small part of {@link QueueDelayController#MAX_QUEUED_NS}, and many times the cost of a system call. */
+    /** A small part of the queue limit, and many times the cost of a system call. */
     private static final long QUOTA_TIME_SLICE_NS = MICROSECONDS.toNanos(200);
 
     private static final int QUOTA_READ_LENGTH = 4 * 1024;
@@ -67,7 +71,9 @@ public final class Connection {
     private long lastHeartbeatNs = Long.MIN_VALUE;
     private long idleTimeoutNs;
     private @Nullable FrameCompressor compressor;
+    private @Nullable Consumer<OutputBuffer> writeListener;
     private boolean hasReadQuota;
+    private int stepLength;
     private int bytesSinceLastWrite;
     private long writtenBytes;
 
@@ -112,7 +118,7 @@ public final class Connection {
     /** For a frame handler that may keep the event loop, and so the heartbeat timer, from running for seconds. */
     public void sendHeartbeatIfLoopIsLate() {
         long nowNs = loop.getClock().getMonotonicNs();
-        if (nowNs - Math.max(loop.getNowNs(), lastHeartbeatNs) > options.heartbeatIntervalNs()) {
+        if (nowNs - Math.max(loop.getWorkStartNs(), lastHeartbeatNs) > options.heartbeatIntervalNs()) {
             lastHeartbeatNs = nowNs;
             appendHeartbeat();
             flush();
@@ -179,6 +185,11 @@ public final class Connection {
      */
     public void enableReadQuota() {
         hasReadQuota = true;
+    }
+
+    /** Lets {@code listener} complete fields of the pending output just before each write. */
+    public void setWriteListener(Consumer<OutputBuffer> listener) {
+        writeListener = listener;
     }
 
     /** See {@link Socket#enableLingering}. */
@@ -305,10 +316,16 @@ public final class Connection {
 
     void onRead(int length, boolean filledBuffer) {
         readStartNs = loop.getNowNs();
+        stepLength = 0;
         arrivalEstimator.onRead(length, filledBuffer);
     }
 
     void dispatchFrame(Frame frame) {
+        stepLength += frame.getLength();
+        if (stepLength > STEP_LENGTH) {
+            stepLength = 0;
+            loop.refreshTime();
+        }
         if (state == State.OPEN) {
             lastFrameNs = loop.getNowNs();
         }
@@ -328,6 +345,7 @@ public final class Connection {
         for (Connection connection = queue.poll(); connection != null; connection = queue.poll()) {
             connection.flushScheduled = false;
             connection.flush();
+            connection.loop.refreshTime();
         }
     }
 
@@ -355,11 +373,14 @@ public final class Connection {
         if (state == State.CLOSED || output.getPendingBytes() == 0) {
             return;
         }
+        if (writeListener != null) {
+            writeListener.accept(output);
+        }
         if (compressor != null && bytesSinceLastWrite >= FrameCompressor.MIN_RUN_LENGTH) {
             output.compressLastFrames(bytesSinceLastWrite, compressor);
         }
         bytesSinceLastWrite = 0;
-        arrivalEstimator.onWrite(socket);
+
         writeToSocket(output);
         boolean hasPendingBytes = output.getPendingBytes() > 0;
         if (writeBlocked != hasPendingBytes) {

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.transport.StageLatencies.Stage;
 import com.wakefield.wex.transport.auth.CredentialLease;
+import com.wakefield.wex.transport.timing.RunningClock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,10 +30,12 @@ public final class EventLoop implements AutoCloseable {
     private static final long MIN_ROUNDED_DELAY_NS = MILLISECONDS.toNanos(10);
     private static final long PAUSE_DETECTION_INTERVAL_NS = MILLISECONDS.toNanos(1);
     private static final long MAX_WAKE_UP_DELAY_NS = MICROSECONDS.toNanos(500);
+    private static final long POLLING = Long.MAX_VALUE;
 
     private final Platform platform;
     private final Clock clock;
     private final Network network;
+    private final RunningClock runningClock;
     private final IoScheduler ioScheduler;
     private final Signer signer = new Signer();
 
@@ -74,6 +77,7 @@ public final class EventLoop implements AutoCloseable {
         this.nowNs = clock.getMonotonicNs();
         this.completePollNs = nowNs;
         credentialLease = new CredentialLease(getClock());
+        this.runningClock = new RunningClock(nowNs);
     }
 
     /** Returns the monotonic time as of the last socket read or the start of the current step of the loop. */
@@ -102,16 +106,18 @@ public final class EventLoop implements AutoCloseable {
         return workStartNs;
     }
 
-    boolean hasPauseDetection() {
-        return pauseDetectionCondition != null;
-    }
-
     /**
      * For a caller of {@code runOnce(0)} that sleeps itself: no socket was ready for {@code sleptNs} since the last
      * call.
      */
     public void addSleepTime(long sleptNs) {
         completePollNs += sleptNs;
+        runningClock.addSleepTime(sleptNs);
+    }
+
+    /** Returns {@link #getNowNs} without the pauses of this thread. Queues are measured on it. */
+    public RunningClock getRunningClock() {
+        return runningClock;
     }
 
     public Clock getClock() {
@@ -226,6 +232,7 @@ public final class EventLoop implements AutoCloseable {
         int workCount = pollNetwork(maxWaitNs);
         for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
             task.run();
+            refreshTime();
             workCount++;
         }
         while (getNextTimerDeadlineNs() <= nowNs) {
@@ -233,6 +240,7 @@ public final class EventLoop implements AutoCloseable {
         }
         for (int index = 0; index < agents.size(); index++) {
             workCount += agents.get(index).doWork(nowNs);
+            refreshTime();
         }
         workCount += prioritizedPacer.flushIfDue(nowNs) + pacer.flushIfDue(nowNs) + unflushedConnections.size();
         finishIteration(workCount > 0);
@@ -253,11 +261,16 @@ public final class EventLoop implements AutoCloseable {
     }
 
     /**
-     * Reads the clock for {@link #getNowNs}. A protocol that does not use {@link Connection} calls it for each read.
+     * Reads the clock for {@link #getNowNs}, which ends a step of the {@link RunningClock}. A protocol that does not
+     * use {@link Connection} calls it for each read and write.
      */
     public long refreshTime() {
         nowNs = clock.getMonotonicNs();
-        workStartNs = Math.min(workStartNs, nowNs);
+        if (workStartNs == POLLING) {
+            workStartNs = nowNs;
+            runningClock.addSleepTime(getSleptNs());
+        }
+        runningClock.advanceTo(nowNs);
         return nowNs;
     }
 
@@ -319,7 +332,7 @@ public final class EventLoop implements AutoCloseable {
         previousPollNs = completePollNs;
         pollStartNs = refreshTime();
         pollTimeoutNs = Math.min(maxWaitNs, getTimeUntilDeadlineNs());
-        workStartNs = Long.MAX_VALUE;
+        workStartNs = POLLING;
         int readyCount = network.poll(pollTimeoutNs);
         waiting = false;
         refreshTime();
@@ -337,12 +350,12 @@ public final class EventLoop implements AutoCloseable {
 
     private void finishIteration(boolean hadWork) {
         if (!unflushedConnections.isEmpty()) {
-            long flushStartNs = refreshTime();
+            long flushStartNs = nowNs;
             Connection.flushAll(unflushedConnections);
-            stageLatencies.record(Stage.REPLY, refreshTime() - flushStartNs);
+            stageLatencies.record(Stage.REPLY, nowNs - flushStartNs);
         }
         if (hadWork) {
-            stageLatencies.record(Stage.ITERATION, refreshTime() - workStartNs);
+            stageLatencies.record(Stage.ITERATION, nowNs - workStartNs);
         }
     }
 }

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.LinkProbeEncoder;
 import com.wakefield.wex.protocol.codec.LinkProbeReplyEncoder;
+import com.wakefield.wex.transport.timing.OrderLimits;
+import com.wakefield.wex.transport.timing.PeerClock;
 
 /** Probes one link for whether the peer responds, for the round trip, and for the offset of the peer's clock. */
 public final class LinkProber {
@@ -23,9 +25,6 @@ public final class LinkProber {
     /** The first sample of a detour includes its connection setup, and any one sample may include a stall. */
     private static final int MIN_SAMPLE_COUNT = 4;
 
-    /** Two monotonic clocks drift apart by at most 200 parts per million. */
-    private static final int CLOCK_DRIFT_DIVISOR = 5_000;
-
     private final EventLoop loop;
     private final Link link;
     private final Runnable onChange;
@@ -33,8 +32,7 @@ public final class LinkProber {
     private final Timer timeoutTimer;
     private final RoundTripEstimator estimator = new RoundTripEstimator();
 
-    /** The way to the peer, plus the fastest way back, which {@link #clockOffsetNs} lacks. */
-    private final RoundTripEstimator outboundEstimator = new RoundTripEstimator();
+    private final PeerClock peerClock = new PeerClock();
 
     private boolean running;
     private boolean awaitingReply;
@@ -42,11 +40,8 @@ public final class LinkProber {
     private boolean sentBehindBacklog;
     private boolean responsive;
     private long sentNs;
-    private long replyNs;
-    private long answeredSentNs = Long.MIN_VALUE;
 
-    /** A lower bound, which a delay of a reply can only make more cautious. */
-    private long clockOffsetNs;
+    private long answeredSentNs = Long.MIN_VALUE;
 
     /** Carries the probes. */
     public interface Link {
@@ -122,15 +117,13 @@ public final class LinkProber {
         return answeredSentNs;
     }
 
-    /** Returns the time on the peer's clock by which a message sent at {@code sendNs} arrives if it does not queue. */
-    public long computeArrivalNs(long sendNs) {
-        return sendNs + clockOffsetNs + getPathDelayNs();
+    /** Returns whether a probe has been answered, and no later one has been unanswered for over {@code timeoutNs}. */
+    public boolean isResponsiveWithin(long timeoutNs) {
+        return responsive || (running && peerClock.hasSample() && loop.getNowNs() - sentNs <= timeoutNs);
     }
 
-    /** Returns the part of {@link #computeArrivalNs} that is estimated from past probes, and so can be too high. */
-    public long getPathDelayNs() {
-        // Each estimate can be too high: one by a slow way back, the other by this process's delay in reading replies.
-        return isStarting() ? 0 : Math.min(estimator.getPathDelayNs(), outboundEstimator.getPathDelayNs());
+    public PeerClock getPeerClock() {
+        return peerClock;
     }
 
     /** Sends a probe soon, which shows whether all that was sent before it has arrived. */
@@ -163,15 +156,10 @@ public final class LinkProber {
             throw new ProtocolException("LinkProbeReply without a probe");
         }
         long nowNs = loop.refreshTime();
-        long offsetNs = peerTimeNs - nowNs;
-        clockOffsetNs = estimator.getSampleCount() == 0
-                ? offsetNs
-                : Math.max(offsetNs, clockOffsetNs - (nowNs - replyNs) / CLOCK_DRIFT_DIVISOR);
-        replyNs = nowNs;
+        peerClock.addSample(peerTimeNs, nowNs);
         long maxQueuedNs = peerQueuedNs + nowNs - (sentBehindBacklog ? sentNs : arrivalNs);
         estimator.addSample(nowNs - sentNs, maxQueuedNs, nowNs);
-        long outboundNs = Math.max(0, peerTimeNs - clockOffsetNs - sentNs);
-        outboundEstimator.addSample(outboundNs, sentBehindBacklog ? outboundNs : peerQueuedNs, nowNs);
+
         answeredSentNs = sentNs;
         awaitingReply = false;
         timeoutTimer.cancel();
@@ -191,14 +179,14 @@ public final class LinkProber {
         timeoutTimer.cancel();
     }
 
-    /** Returns whether too few probes have been answered to know the path delay. */
+    /** Returns whether too few probes have been answered to know the round trip. */
     public boolean isStarting() {
         return estimator.getSampleCount() < MIN_SAMPLE_COUNT;
     }
 
     /** After a stall or a change of the path, the estimate needs many samples. */
     private boolean hasConverged() {
-        return estimator.getUpperBoundNs() - estimator.getPathDelayNs() < QueueDelayController.MAX_QUEUED_NS;
+        return estimator.getUpperBoundNs() - estimator.getPathDelayNs() < OrderLimits.MAX_QUEUED_NS;
     }
 
     private long getTimeoutNs() {

@@ -26,7 +26,8 @@ public final class OutputBuffer {
         return endOffset - startOffset;
     }
 
-    int getStartOffset() {
+    /** Returns the offset of the first pending byte in {@link #getBuffer()}. */
+    public int getStartOffset() {
         return startOffset;
     }
 

@@ -1,20 +1,19 @@
 package com.wakefield.wex.transport;
 
+import static com.wakefield.wex.transport.timing.OrderLimits.MAX_QUEUED_NS;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.wakefield.wex.protocol.MarketRules;
 import java.util.function.LongUnaryOperator;
 import org.agrona.collections.LongArrayQueue;
 
 /**
  * Bounds by age the queue of a stage that acknowledges its work in order, such as a link or a journal. The stage's
  * usual latency is not queueing. Once its oldest work has taken longer than that by more than the queue limit, the
- * stage is overdue: its sender holds new orders, and refuses those that it has held for too long.
+ * stage is overdue: its sender holds new orders, and refuses those that it has held for too long. All times are of the
+ * sender's running clock.
  */
 public final class QueueDelayController {
-    /** The longest total wait of an enter or a replace that takes effect. */
-    public static final long MAX_QUEUED_NS = MICROSECONDS.toNanos(MarketRules.MAX_QUEUED_US);
 
     /** In a standing queue, every order would leave just at the limit and then expire in the next stage. */
     private static final long OVERLOAD_MAX_QUEUED_NS = MILLISECONDS.toNanos(2);
@@ -106,6 +105,15 @@ public final class QueueDelayController {
     /** Returns by how much the oldest work in flight has exceeded the usual latency, or 0. */
     public long getQueueDelayNs(long nowNs) {
         return Math.max(0, getOldestAgeNs(nowNs) - pathDelayNs);
+    }
+
+    /**
+     * Like {@link #getQueueDelayNs}, for a comparison with a deadline, whose allowance covers the jitter. Work that
+     * just misses a group commit still takes twice the lowest latency.
+     */
+    public long getTransitDelayNs(long nowNs) {
+        long excessMarginNs = Math.max(0, estimator.getJitterMarginNs() - estimator.getBaseRoundTripNs());
+        return getOldestAgeNs(nowNs) - pathDelayNs + excessMarginNs;
     }
 
     public boolean isOverdue(long nowNs) {

@@ -20,7 +20,6 @@ import com.wakefield.wex.fix.session.SessionServer;
 import com.wakefield.wex.fix.state.BlockLoader;
 import com.wakefield.wex.fix.state.FixState;
 import com.wakefield.wex.fix.state.MemoryReserver;
-import com.wakefield.wex.protocol.codec.AppendAckDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.JournalOrigin;
 import com.wakefield.wex.replication.Replica;
@@ -36,6 +35,7 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.HandshakeScheduler;
 import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.Socket;
+import com.wakefield.wex.transport.timing.OrderLimits;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Optional;
@@ -64,6 +64,7 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
     private final @Nullable FixTls tls;
     private final Replica<FixState> replica;
     private final long maxStateBytes;
+    private final OrderLimits orderLimits;
     private final FixPort port;
     private final BlockLoader blockLoader;
     private final ReachabilityMonitor reachability;
@@ -101,6 +102,7 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
         this.followsLostJournal = conditions
                 .recordDisk()
                 .exists("lost-" + ClusterConfig.formatFixShardName(shard) + "-" + config.tradingDay());
+        this.orderLimits = new OrderLimits(loop, config.settings().transitAllowanceMs());
         this.maxStateBytes = computeMaxStateBytes(config, node);
         this.tls = config.tls()
                 .createServerContext(Service.FIX)
@@ -168,6 +170,7 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
     public void collectMetrics(MetricSink sink) {
         replica.collectMetrics(sink);
         counters.collectMetrics(sink);
+        orderLimits.collectMetrics(sink);
         sink.addGauge("fix_proxied_connections", "FIX connections passed on to the primary.", port.getProxyCount());
         sink.addGauge("fix_state_bytes", "Memory of the orders and ClOrdIDs.", (double)
                 replica.getStateMachine().getNativeMemoryBytes());
@@ -211,7 +214,7 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
             appliedPosition = replica.getAppliedPosition();
             replica.doWork(nowNs);
         }
-        return server == null ? workCount : workCount + server.doWork(nowNs);
+        return server == null ? workCount : workCount + server.doWork();
     }
 
     private final class Listener implements ReplicaListener {
@@ -235,14 +238,8 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
                         new SessionServer.StartingDay(day, followsLostJournal),
                         maxStateBytes,
                         counters,
-                        blockLoader);
-            }
-        }
-
-        @Override
-        public void onAppendAck(int peerIndex, AppendAckDecoder ack, long arrivalNs, long ownSyncNs) {
-            if (server != null && ack.epoch() == replica.getServingEpoch()) {
-                server.onAppendAck(peerIndex, ack, arrivalNs, ownSyncNs);
+                        blockLoader,
+                        orderLimits);
             }
         }
 

@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -32,7 +33,7 @@ class OverloadTest {
     private static final LogSizes LOG_SIZES = new LogSizes(2 << 20, 1 << 20);
 
     /** A sync's jitter would add to the waits that these tests measure. {@link SyncedOverloadTest} has it. */
-    private TestExchange exchange = new TestExchange(LOG_SIZES, Map.of("sync_before_ack", "false"));
+    private TestExchange exchange = createExchange(1, 0);
 
     @AfterEach
     void closeExchange() {
@@ -71,9 +72,7 @@ class OverloadTest {
     void shouldReportTheWholeWaitOfAFirstOrderWithoutSyncs() {
         // The first estimate of the path depends on a few random latencies.
         for (int seed = 1; seed <= 20; seed++) {
-            exchange.close();
-            exchange = new TestExchange(
-                    seed, FixGatewayNode.MAX_CL_ORD_ID_COUNT, LOG_SIZES, Map.of("sync_before_ack", "false"));
+            restartExchange(seed, 0);
             TestInitiator member = exchange.logOn("fix-1");
 
             sendOrderWhileBackupsPause(member, "11=A");
@@ -193,6 +192,7 @@ class OverloadTest {
     @ParameterizedTest
     @ValueSource(ints = {4, 20, 70})
     void shouldRefuseNothingBecauseTheOrderGatewaysAreDistant(int oneWayLatencyMs) {
+        restartExchange(1, getMaxRoundTripMs(oneWayLatencyMs));
         SimulatedNetwork network = exchange.getSimulation().getNetwork();
         String primaryHost = exchange.getFixPrimary().host();
         for (NodeConfig gateway : exchange.getConfig().getNodes(NodeKind.GATEWAY)) {
@@ -237,6 +237,8 @@ class OverloadTest {
 
     @Test
     void shouldRefuseOrdersThatQueuedInTheSocketOfASlowPrimary() {
+        // The smallest allowance that covers the links' 0.1 ms.
+        restartExchange(1, 1);
         TestInitiator member = exchange.logOn("fix-1");
         SimulatedProcess primary = exchange.getProcess(exchange.getFixPrimary());
         primary.pause();
@@ -279,6 +281,9 @@ class OverloadTest {
     @ParameterizedTest
     @CsvSource({"4,PRIMARY", "20,PRIMARY", "70,PRIMARY", "4,BACKUP", "70,BACKUP"})
     void shouldRefuseNothingBecauseTheBackupsAreDistant(int oneWayLatencyMs, Node.Role endpointRole) {
+        // An order that is sent to a backup uses the links between the replicas twice.
+        restartExchange(1, (endpointRole == Node.Role.BACKUP ? 2 : 1) * getMaxRoundTripMs(oneWayLatencyMs));
+
         assertThat(countAcceptedWithDistantBackups(oneWayLatencyMs, endpointRole))
                 .isEqualTo(2_000);
     }
@@ -287,9 +292,7 @@ class OverloadTest {
     @Test
     void shouldRefuseNothingBecauseOfTheJitterOfDistantBackups() {
         for (int seed = 1; seed <= 200; seed++) {
-            exchange.close();
-            exchange = new TestExchange(
-                    seed, FixGatewayNode.MAX_CL_ORD_ID_COUNT, LOG_SIZES, Map.of("sync_before_ack", "false"));
+            restartExchange(seed, getMaxRoundTripMs(70));
 
             assertThat(countAcceptedWithDistantBackups(70, Node.Role.PRIMARY))
                     .as("orders that an idle shard has accepted")
@@ -298,14 +301,16 @@ class OverloadTest {
     }
 
     @Test
-    void shouldCountAPauseOfDistantBackupsThatIsShorterThanTheirJitter() {
-        setBackupLatency(20);
+    void shouldCountAPauseOfDistantBackupsThatExceedsTheAllowance() {
+        restartExchange(1, 60);
+        forEachBackupLink(link -> link.setFixedDelayNs(MILLISECONDS.toNanos(30)));
+        exchange.killAndWipe(exchange.getFixPrimary());
         TestInitiator member = exchange.logOn("fix-1");
         for (int index = 0; index < 20; index++) {
             member.enterOrder("11=accepted-" + index);
             exchange.getFixBackupProcesses().forEach(SimulatedProcess::pause);
             member.sendOrder("11=refused-" + index);
-            // The order reaches the backups within 30 ms.
+            // The order reaches the backups after 30 ms.
             exchange.runForMs(36);
             exchange.getFixBackupProcesses().forEach(SimulatedProcess::resume);
 
@@ -315,13 +320,33 @@ class OverloadTest {
 
     /** Each packet's latency varies by 50%. */
     private void setBackupLatency(int oneWayLatencyMs) {
+        forEachBackupLink(link -> link.setLatencyNs(MILLISECONDS.toNanos(oneWayLatencyMs)));
+        exchange.killAndWipe(exchange.getFixPrimary());
+    }
+
+    private static int getMaxRoundTripMs(int oneWayLatencyMs) {
+        return 3 * oneWayLatencyMs;
+    }
+
+    private void restartExchange(long seed, int transitAllowanceMs) {
+        exchange.close();
+        exchange = createExchange(seed, transitAllowanceMs);
+    }
+
+    private static TestExchange createExchange(long seed, int transitAllowanceMs) {
+        return new TestExchange(
+                seed,
+                FixGatewayNode.MAX_CL_ORD_ID_COUNT,
+                LOG_SIZES,
+                Map.of("sync_before_ack", "false", "transit_allowance_ms", Integer.toString(transitAllowanceMs)));
+    }
+
+    private void forEachBackupLink(Consumer<SimulatedLink> action) {
         for (NodeConfig source : exchange.getConfig().getFixGateways(0)) {
             for (NodeConfig target : exchange.getConfig().getFixGateways(0)) {
-                SimulatedLink link = exchange.getSimulation().getNetwork().getLink(source.host(), target.host());
-                link.setLatencyNs(MILLISECONDS.toNanos(oneWayLatencyMs));
+                action.accept(exchange.getSimulation().getNetwork().getLink(source.host(), target.host()));
             }
         }
-        exchange.killAndWipe(exchange.getFixPrimary());
     }
 
     private int countAcceptedWithDistantBackups(int oneWayLatencyMs, Node.Role endpointRole) {

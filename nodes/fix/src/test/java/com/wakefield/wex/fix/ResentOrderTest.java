@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A resent order is as old as its first copy. */
 class ResentOrderTest {
-    private final TestExchange exchange = new TestExchange();
+    private final TestExchange exchange = TestExchange.createWithAllowanceMs(0);
     private final TestInitiator member = exchange.logOn("fix-1");
 
     @AfterEach

@@ -3,23 +3,24 @@ package com.wakefield.wex.fix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.testsupport.ExpectedFailure;
+import com.wakefield.wex.fix.message.WexTags;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Node;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The queue limit with the default setting, by which a save waits for syncs. */
 class SyncedOverloadTest {
-    private final TestExchange exchange = new TestExchange();
-    private final TestInitiator member = exchange.logOn("fix-1");
+    private TestExchange exchange;
+    private TestInitiator member;
 
-    @BeforeEach
-    void measureSyncs() {
+    private void startExchange(int transitAllowanceMs) {
+        exchange = TestExchange.createWithAllowanceMs(transitAllowanceMs);
+        member = exchange.logOn("fix-1");
         exchange.getConfig()
                 .getFixGateways(0)
                 .forEach(node -> exchange.getDisk(node).setSyncLatencyNs(500_000));
@@ -36,6 +37,7 @@ class SyncedOverloadTest {
 
     @Test
     void shouldRefuseAnOrderButNotACancelThatQueuedForSlowBackups() {
+        startExchange(0);
         sendWhileBackupsPause(10, TestInitiator.formatOrder("11=A"));
         member.expectMessage("150=8|11=A|5002=100");
 
@@ -45,6 +47,7 @@ class SyncedOverloadTest {
 
     @Test
     void shouldAcceptAnOrderThatQueuesForLessThanTheLimit() {
+        startExchange(0);
         sendWhileBackupsPause(3, TestInitiator.formatOrder("11=A"));
 
         member.expectMessage("150=0|11=A");
@@ -52,6 +55,7 @@ class SyncedOverloadTest {
 
     @Test
     void shouldRefuseAnOrderThatQueuedPastTheLimitAfterEarlierJitter() {
+        startExchange(0);
         for (int index = 0; index < 5; index++) {
             sendWhileBackupsPause(4, TestInitiator.formatOrder("11=jitter-" + index));
             member.expectMessage("35=8");
@@ -63,8 +67,8 @@ class SyncedOverloadTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 8, message = "B:0")
     void shouldCountTheWaitBehindASlowSyncButNotTheSyncItself() {
+        startExchange(10);
         exchange.getConfig()
                 .getFixGateways(0)
                 .forEach(node -> exchange.getDisk(node).setSyncLatencyNs(10_000_000));
@@ -85,6 +89,7 @@ class SyncedOverloadTest {
 
     @Test
     void shouldNotCountThePathToADistantBackupWhileThePrimarysDiskIsStalled() {
+        startExchange(18);
         NodeConfig primary = exchange.getFixPrimary();
         String distantHost = exchange.getFixGateways(Node.Role.BACKUP).get(0).host();
         exchange.getSimulation()
@@ -99,15 +104,46 @@ class SyncedOverloadTest {
 
     @Test
     void shouldAcceptAStreamOfOrdersWithSteadySlowSyncs() {
+        startExchange(ClusterSettings.DEFAULTS.transitAllowanceMs());
         exchange.getConfig()
                 .getFixGateways(0)
                 .forEach(node -> exchange.getDisk(node).setSyncLatencyNs(8_000_000));
         countAcceptedOrders(1_000, 1);
 
         assertThat(countAcceptedOrders(800, 1)).isEqualTo(800);
+    }
+
+    @Test
+    void shouldRefuseAnOrderThatQueuedForSlowBackupsBesidesASlowSync() {
+        startExchange(8);
+        exchange.getConfig()
+                .getFixGateways(0)
+                .forEach(node -> exchange.getDisk(node).setSyncLatencyNs(8_000_000));
+        member.enterOrder("11=accepted");
         exchange.runForMs(50);
         sendWhileBackupsPause(7, TestInitiator.formatOrder("11=A"));
         member.expectMessage("150=8|11=A|5002=100");
+    }
+
+    @Test
+    void shouldCountASlowSyncTowardTheDeadlineOnly() {
+        startExchange(ClusterSettings.DEFAULTS.transitAllowanceMs());
+
+        sendWhileBackupsPause(27, TestInitiator.formatOrder("11=A"));
+        member.expectMessage("150=0|11=A");
+        sendWhileBackupsPause(30, TestInitiator.formatOrder("11=B"));
+        member.expectMessage("150=8|11=B|5002=100");
+    }
+
+    @Test
+    void shouldNotCountTheTimeSinceTheLastOrderAsTheWaitOfACancel() {
+        startExchange(ClusterSettings.DEFAULTS.transitAllowanceMs());
+        exchange.runForMs(2_000);
+
+        member.send("35=F|11=A|41=0");
+
+        assertThat(Integer.parseInt(member.expectMessage("150=4").getOrDefault(WexTags.QUEUED_MICROS, "0")))
+                .isLessThan(500);
     }
 
     private long countAcceptedOrders(int orderCount, int intervalMs) {

@@ -57,6 +57,10 @@ final class TestExchange implements AutoCloseable {
         this(1, FixGatewayNode.MAX_CL_ORD_ID_COUNT);
     }
 
+    static TestExchange createWithAllowanceMs(int transitAllowanceMs) {
+        return new TestExchange(LOG_SIZES, Map.of("transit_allowance_ms", Integer.toString(transitAllowanceMs)));
+    }
+
     TestExchange(long seed, int maxClOrdIdCount) {
         this(seed, maxClOrdIdCount, LOG_SIZES, Map.of());
     }

@@ -5,6 +5,7 @@ import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.transport.timing.OrderLimits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,11 +15,12 @@ import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
-/** The reference data that a gateway looks up: accounts, and the partition of each symbol. */
+/** The reference data that a gateway looks up: accounts, limits, and the partition of each symbol. */
 final class Directory {
     static final int UNKNOWN_SYMBOL = -1;
 
     private final int tradingDay;
+    private final OrderLimits orderLimits;
     private final Long2LongHashMap partitionsBySymbol = new Long2LongHashMap(UNKNOWN_SYMBOL);
     private final LongHashSet reroutedSymbols = new LongHashSet();
     private final Map<String, Account> accountsByUsername = new HashMap<>();
@@ -28,7 +30,8 @@ final class Directory {
     private List<Listing> listings = List.of();
     private Map<Integer, String> removedSessions = Map.of();
 
-    Directory(ClusterConfig config) {
+    Directory(ClusterConfig config, OrderLimits orderLimits) {
+        this.orderLimits = orderLimits;
         tradingDay = config.tradingDay();
         applyConfig(config);
     }
@@ -75,6 +78,10 @@ final class Directory {
         if (configuredPartition != UNKNOWN_SYMBOL && configuredPartition != partition && reroutedSymbols.add(symbol)) {
             partitionsBySymbol.put(symbol, partition);
         }
+    }
+
+    OrderLimits getOrderLimits() {
+        return orderLimits;
     }
 
     int getTradingDay() {

@@ -25,6 +25,7 @@ import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.Network;
 import com.wakefield.wex.transport.Node.Role;
 import com.wakefield.wex.transport.Pacing;
+import com.wakefield.wex.transport.timing.OrderLimits;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -71,7 +72,8 @@ public final class GatewayNode implements ManagedNode, Acceptor {
     GatewayNode(EventLoop loop, ClusterConfig config, NodeConfig node, long maxTotalBufferedBytes) {
         this.loop = loop;
         this.dayCounter = config.day().dayCounter();
-        this.directory = new Directory(config);
+        this.directory =
+                new Directory(config, new OrderLimits(loop, config.settings().transitAllowanceMs()));
         HedgeLimiter hedgeLimiter = new HedgeLimiter(config.getPartitionCount());
         this.partitions = IntStream.range(0, config.getPartitionCount())
                 .mapToObj(partition -> new PartitionClient(loop, config, node, partition, directory, hedgeLimiter))
@@ -102,6 +104,7 @@ public final class GatewayNode implements ManagedNode, Acceptor {
                 "The member connections that are not FIX gateways'.",
                 connections.getNativeCount());
         requestMeter.collectMetrics(sink);
+        directory.getOrderLimits().collectMetrics(sink);
         partitions.forEach(partition -> partition.collectMetrics(sink));
     }
 

@@ -7,22 +7,24 @@ import com.wakefield.wex.gateway.forwarding.InputSlots;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Requests;
-import com.wakefield.wex.protocol.codec.InputTimeEncoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
+import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.QueueDelayController;
 import com.wakefield.wex.transport.SlotQueue;
 import com.wakefield.wex.transport.StageLatencies.Stage;
+import com.wakefield.wex.transport.timing.OrderLimits;
+import com.wakefield.wex.transport.timing.RunningClock;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
 /**
  * The inputs that a gateway has forwarded to one partition and whose answers have not arrived. They are resent, with
- * their age, on each new link to a primary, which skips those that it already has.
+ * their waits and deadlines, on each new link to a primary, which skips those that it already has.
  *
  * <p>Their total cost is limited to the partition's credit rate times the sum of the queueing allowance, the lowest
  * recent latency and the link's jitter. So distance alone never exhausts the window. A session may have a multiple of
@@ -30,7 +32,9 @@ import org.agrona.MutableDirectBuffer;
  */
 final class InputWindow {
     private static final int ARRIVAL_OFFSET = InputSlots.FRAME_AREA_LENGTH;
-    private static final int SESSION_OFFSET = ARRIVAL_OFFSET + Long.BYTES;
+    private static final int DEADLINE_OFFSET = ARRIVAL_OFFSET + Long.BYTES;
+    private static final int EARLIER_QUEUED_OFFSET = DEADLINE_OFFSET + Long.BYTES;
+    private static final int SESSION_OFFSET = EARLIER_QUEUED_OFFSET + Long.BYTES;
     private static final int COST_OFFSET = SESSION_OFFSET + Integer.BYTES;
     private static final int SLOT_LENGTH = COST_OFFSET + Integer.BYTES;
 
@@ -54,20 +58,27 @@ final class InputWindow {
     private static final long BATCH_DURATION_NS = MICROSECONDS.toNanos(200);
 
     private final EventLoop loop;
+    private final OrderLimits limits;
     private final QueueDelayController delayController;
     private final SlotQueue inputs = new SlotQueue(SLOT_LENGTH, MIN_WINDOW_SIZE, 1);
     private final InputSlots frames = new InputSlots(inputs);
+
+    /** Each answer ends a step of this clock, so the partition's silences are its pauses. */
+    private final RunningClock answerClock = new RunningClock(0);
+
     private final Frame frame = new Frame();
     private final OrderInputEncoder orderEncoder = new OrderInputEncoder();
-    private final InputTimeEncoder timeEncoder = new InputTimeEncoder();
+    private final OrderInputDecoder orderDecoder = new OrderInputDecoder();
     private int[] costsBySession = {};
     private int totalCost;
+    private boolean hasStandingQueue;
     private int windowSize = MIN_WINDOW_SIZE;
     private int congestionWindowSize = Integer.MAX_VALUE;
     private long batchStartNs;
 
-    InputWindow(EventLoop loop, QueueDelayController delayController) {
+    InputWindow(EventLoop loop, OrderLimits limits, QueueDelayController delayController) {
         this.loop = loop;
+        this.limits = limits;
         this.delayController = delayController;
     }
 
@@ -76,8 +87,14 @@ final class InputWindow {
         return inputs.getHeadSequence();
     }
 
+    /**
+     * Late answers show a queue. A silent partition may only be paused, so it gets inputs until the oldest is later
+     * than an order may be.
+     */
     boolean hasCredit() {
-        return totalCost < windowSize && !delayController.isOverdue(loop.getNowNs());
+        return totalCost < windowSize
+                && !hasStandingQueue
+                && delayController.getTransitDelayNs(loop.getRunningClock().getNowNs()) <= limits.getMaxDelayNs();
     }
 
     /** Returns whether {@code session}, which has {@code pendingCount} inputs waiting, may send one. */
@@ -94,10 +111,16 @@ final class InputWindow {
      * orders. Returns its sequence number.
      */
     long send(ReplicaLink primary, int session, DirectBuffer input, int offset, int cost, long arrivalNs) {
-        delayController.onSend(inputs.getTailSequence(), loop.getNowNs());
+        delayController.onSend(inputs.getTailSequence(), loop.getRunningClock().getNowNs());
         int slotOffset = frames.addFrame(input, offset);
         MutableDirectBuffer buffer = inputs.getBuffer();
         buffer.putLong(slotOffset + ARRIVAL_OFFSET, arrivalNs);
+        if (frame.wrap(input, offset).getType() == OrderInputDecoder.TEMPLATE_ID) {
+            // Each copy that is sent overwrites these fields.
+            buffer.putLong(
+                    slotOffset + DEADLINE_OFFSET, frame.decode(orderDecoder).deadlineNs());
+            buffer.putLong(slotOffset + EARLIER_QUEUED_OFFSET, MICROSECONDS.toNanos(orderDecoder.queuedUs()));
+        }
         buffer.putInt(slotOffset + SESSION_OFFSET, session);
         buffer.putInt(slotOffset + COST_OFFSET, cost);
         if (session >= costsBySession.length) {
@@ -105,7 +128,8 @@ final class InputWindow {
         }
         costsBySession[session] += cost;
         totalCost += cost;
-        if (loop.getNowNs() - batchStartNs > BATCH_DURATION_NS || arrivalNs > batchStartNs) {
+        if (loop.getNowNs() - batchStartNs > BATCH_DURATION_NS
+                || primary.getConnection().getPendingBytes() == 0) {
             startBatch(primary);
         }
         appendInput(primary, slotOffset);
@@ -140,13 +164,20 @@ final class InputWindow {
         if (linkSequence >= inputs.getTailSequence()) {
             throw new ProtocolException("linkSequence " + linkSequence + " was never sent");
         }
+        boolean hasAnswers = inputs.getHeadSequence() <= linkSequence;
         while (inputs.getHeadSequence() <= linkSequence) {
             int cost = inputs.getBuffer().getInt(inputs.getHeadOffset() + COST_OFFSET);
             costsBySession[inputs.getBuffer().getInt(inputs.getHeadOffset() + SESSION_OFFSET)] -= cost;
             totalCost -= cost;
             frames.removeHead();
         }
-        long latencyNs = delayController.onAcknowledge(linkSequence, loop.getNowNs());
+        long runningNs = loop.getRunningClock().getNowNs();
+        long latencyNs = delayController.onAcknowledge(linkSequence, runningNs);
+        if (hasAnswers) {
+            answerClock.advanceTo(runningNs);
+            long queueDelayNs = delayController.getQueueDelayNs(runningNs);
+            hasStandingQueue = answerClock.measureSinceNs(runningNs - queueDelayNs) > OrderLimits.MAX_QUEUED_NS;
+        }
         if (latencyNs >= 0) {
             loop.getStageLatencies().record(Stage.PARTITION, latencyNs);
             congestionWindowSize = (int) Math.min(Integer.MAX_VALUE, congestionWindowSize * CONGESTION_WINDOW_GROWTH);
@@ -161,13 +192,10 @@ final class InputWindow {
         windowSize = (int) Math.max(MIN_WINDOW_SIZE, Math.min(creditSize, congestionWindowSize));
     }
 
-    /** An input's wait is counted here until the start of its batch, and by the primary from then on. */
+    /** An input's {@code queuedUs} counts until it is appended, and its batch's {@code InputTime} from then on. */
     private void startBatch(ReplicaLink primary) {
         batchStartNs = loop.getNowNs();
-        primary.getConnection()
-                .append(timeEncoder)
-                .expectedArrivalNs(primary.getProber().computeArrivalNs(batchStartNs))
-                .pathDelayNs(primary.getProber().getPathDelayNs());
+        primary.getTimeWriter().append(primary.getProber().getPeerClock().toPeerTimeNs(batchStartNs));
         primary.getProber().requestProbe();
     }
 
@@ -182,11 +210,22 @@ final class InputWindow {
     }
 
     private void appendInput(ReplicaLink primary, int slotOffset) {
-        long queuedNs = batchStartNs - inputs.getBuffer().getLong(slotOffset + ARRIVAL_OFFSET);
-        MutableDirectBuffer buffer = frames.getFrameBuffer(slotOffset);
-        Frame input = frame.wrap(buffer, frames.getFrameOffset(slotOffset));
+        MutableDirectBuffer buffer = inputs.getBuffer();
+        long arrivalNs = buffer.getLong(slotOffset + ARRIVAL_OFFSET);
+        Frame input = frame.wrap(frames.getFrameBuffer(slotOffset), frames.getFrameOffset(slotOffset));
         if (input.getType() == OrderInputEncoder.TEMPLATE_ID) {
-            orderEncoder.wrap(buffer, input.getOffset() + Frame.HEADER_LENGTH).queuedUs(Requests.toQueuedUs(queuedNs));
+            long waitNs = limits.measureWaitNs(buffer.getLong(slotOffset + EARLIER_QUEUED_OFFSET), arrivalNs);
+            long deadlineNs = buffer.getLong(slotOffset + DEADLINE_OFFSET);
+            orderEncoder.wrap(frames.getFrameBuffer(slotOffset), input.getOffset() + Frame.HEADER_LENGTH);
+            if (Requests.isCancel(input.decode(orderDecoder).request().action())) {
+                orderEncoder
+                        .queuedUs(Requests.toQueuedUs(limits.computeQueuedNs(waitNs, deadlineNs)))
+                        .deadlineNs(OrderLimits.NO_DEADLINE);
+            } else {
+                orderEncoder
+                        .queuedUs(Requests.toQueuedUs(waitNs))
+                        .deadlineNs(primary.getProber().getPeerClock().toPeerTimeNs(deadlineNs));
+            }
         }
         primary.getConnection().appendFrames(input.getBuffer(), input.getOffset(), input.getLength());
     }

@@ -15,7 +15,6 @@ import com.wakefield.wex.protocol.codec.FixPartitionMassCancelDecoder;
 import com.wakefield.wex.protocol.codec.FixSymbolRouteDecoder;
 import com.wakefield.wex.protocol.codec.GatewayOfferEncoder;
 import com.wakefield.wex.protocol.codec.GatewayQueryDecoder;
-import com.wakefield.wex.protocol.codec.InputTimeDecoder;
 import com.wakefield.wex.protocol.codec.LinkProbeDecoder;
 import com.wakefield.wex.protocol.codec.LinkProbeReplyEncoder;
 import com.wakefield.wex.protocol.codec.LoginDecoder;
@@ -26,6 +25,8 @@ import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.ResumeStreamDecoder;
 import com.wakefield.wex.protocol.codec.StopSendingDecoder;
 import com.wakefield.wex.protocol.codec.StopSendingEncoder;
+import com.wakefield.wex.protocol.codec.TimeReplyEncoder;
+import com.wakefield.wex.protocol.codec.TimeRequestDecoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.EventLoop;
@@ -61,7 +62,8 @@ final class MemberConnection implements ConnectionHandler {
     private final List<Integer> readableSessions;
     private final ResumePositions resumePositions;
     private final OrderRequestDecoder requestDecoder = new OrderRequestDecoder();
-    private final InputTimeDecoder timeDecoder = new InputTimeDecoder();
+    private final TimeRequestDecoder timeRequestDecoder = new TimeRequestDecoder();
+    private final TimeReplyEncoder timeReplyEncoder = new TimeReplyEncoder();
     private @Nullable MemberLogin login;
     private @Nullable Timer disconnectTimer;
     private boolean isRefused;
@@ -71,9 +73,6 @@ final class MemberConnection implements ConnectionHandler {
 
     /** An offset in the TCP stream that follows the day's last report, or -1. Later heartbeats are no backlog. */
     private long reportsEndOffset = -1;
-
-    /** A FIX gateway's link is inside the exchange, so any time after this counts as waiting. */
-    private long expectedArrivalNs = Long.MAX_VALUE;
 
     MemberConnection(
             EventLoop loop,
@@ -223,10 +222,9 @@ final class MemberConnection implements ConnectionHandler {
             return;
         }
         if (login != null && frame.getType() == OrderRequestDecoder.TEMPLATE_ID) {
-            login.onRequest(frame.decode(requestDecoder), Math.min(connection.getArrivalNs(), expectedArrivalNs));
-        } else if (frame.getType() == InputTimeDecoder.TEMPLATE_ID
-                && account.protocol().isFix()) {
-            expectedArrivalNs = frame.decode(timeDecoder).expectedArrivalNs();
+            login.onRequest(frame.decode(requestDecoder), connection.getArrivalNs());
+        } else if (frame.getType() == TimeRequestDecoder.TEMPLATE_ID) {
+            answerTimeRequest(frame.decode(timeRequestDecoder));
         } else if (frame.getType() == LinkProbeDecoder.TEMPLATE_ID
                 && account.protocol().isFix()) {
             LinkProber.answerProbe(loop, connection, new LinkProbeReplyEncoder());
@@ -301,6 +299,15 @@ final class MemberConnection implements ConnectionHandler {
                                 + ", but this gateway may have missed a change");
             }
         });
+    }
+
+    private void answerTimeRequest(TimeRequestDecoder request) {
+        connection
+                .append(timeReplyEncoder)
+                .clientTimeNs(request.clientTimeNs())
+                .earliestArrivalNs(connection.getArrivalNs())
+                .timeNs(loop.getClock().getMonotonicNs())
+                .maxDelayNs(directory.getOrderLimits().getMaxDelayNs());
     }
 
     private void answerGatewayQuery(int partition) {

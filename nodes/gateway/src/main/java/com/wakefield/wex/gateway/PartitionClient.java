@@ -19,6 +19,7 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.QueueDelayController;
 import com.wakefield.wex.transport.Timer;
+import com.wakefield.wex.transport.timing.OrderLimits;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.LongHashSet;
@@ -76,7 +77,7 @@ final class PartitionClient implements ReplicaLink.Listener {
         this.routeTimer = loop.createTimer(this::changeRouteIfBetter);
         this.reportRouter = new ReportRouter(loop);
         this.responsivenessChangeNs = loop.getNowNs();
-        this.window = new InputWindow(loop, delayController);
+        this.window = new InputWindow(loop, getOrderLimits(), delayController);
         this.linkId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
         this.scheduler = new InputScheduler(loop, delayController, () -> isPrimaryAccepting() && window.hasCredit());
         Credentials credentials = config.getNodeCredentials(gateway);
@@ -101,6 +102,10 @@ final class PartitionClient implements ReplicaLink.Listener {
 
     BacklogPacer getBacklogPacer() {
         return backlogPacer;
+    }
+
+    OrderLimits getOrderLimits() {
+        return directory.getOrderLimits();
     }
 
     QueueDelayController getDelayController() {
@@ -336,7 +341,9 @@ final class PartitionClient implements ReplicaLink.Listener {
     }
 
     boolean isPrimaryAccepting() {
-        return primary != null && primary.isResponsive() && !primary.isStalled();
+        return primary != null
+                && primary.getProber().isResponsiveWithin(getOrderLimits().getMaxDelayNs())
+                && !primary.isStalled();
     }
 
     private void openPrimaryLink(ReplicaLink link) {
@@ -358,7 +365,7 @@ final class PartitionClient implements ReplicaLink.Listener {
         LOG.warn("an operator has recovered partition {}; disconnecting the members", index);
         linkId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
         delayController.clear();
-        window = new InputWindow(loop, delayController);
+        window = new InputWindow(loop, getOrderLimits(), delayController);
         seenEpoch = 0;
         seenPosition = 0;
         reportRouter.disconnectMembers("partition " + index + " has been recovered; log in again");

@@ -22,6 +22,11 @@ final class PendingInputQueue {
         void accept(OrderInputDecoder input, long arrivalNs);
     }
 
+    /** Tests an input, which is valid during the call. */
+    interface InputPredicate {
+        boolean test(OrderInputDecoder input, long arrivalNs);
+    }
+
     private final ChunkedSlotQueue overdueCancels = new ChunkedSlotQueue(SLOT_LENGTH);
     private final SlotQueue recentInputs = new SlotQueue(SLOT_LENGTH, 1, 0);
     private final InputSlots recentFrames = new InputSlots(recentInputs);
@@ -50,10 +55,13 @@ final class PendingInputQueue {
         recentInputs.getBuffer().putLong(offset + ARRIVAL_OFFSET, arrivalNs);
     }
 
-    /** Removes the orders that arrived before {@code minArrivalNs}, and passes them to {@code onExpired}. */
-    void expireOrders(long minArrivalNs, InputConsumer onExpired) {
-        while (!recentInputs.isEmpty() && getRecentArrivalNs() < minArrivalNs) {
+    /** Removes the oldest orders while {@code isOverdue} holds, and passes them to {@code onExpired}. */
+    void expireOrders(InputPredicate isOverdue, InputConsumer onExpired) {
+        while (!recentInputs.isEmpty()) {
             OrderInputDecoder input = decodeRecentInput();
+            if (!isOverdue.test(input, getRecentArrivalNs())) {
+                return;
+            }
             if (Requests.isCancel(input.request().action())) {
                 // A cancel has no attributes, so its slot holds its frame.
                 overdueCancels.add(recentInputs.getBuffer(), recentInputs.getHeadOffset());

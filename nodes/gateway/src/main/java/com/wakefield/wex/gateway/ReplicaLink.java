@@ -6,6 +6,7 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.LinkErrors;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.gateway.forwarding.InputTimeWriter;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
@@ -71,6 +72,7 @@ final class ReplicaLink implements ConnectionHandler {
     private final SessionStatusDecoder sessionStatusDecoder = new SessionStatusDecoder();
     private final LinkProbeReplyDecoder probeReplyDecoder = new LinkProbeReplyDecoder();
     private LinkProber prober;
+    private InputTimeWriter timeWriter;
     private LagDetector lagDetector = new LagDetector();
     private ReplicaRole role = ReplicaRole.RECOVERING;
     private long epoch;
@@ -105,6 +107,7 @@ final class ReplicaLink implements ConnectionHandler {
                 credentials,
                 this);
         this.prober = new LinkProber(loop, connector.getConnection(), listener::onLinkChange);
+        this.timeWriter = new InputTimeWriter(loop, connector.getConnection());
     }
 
     /** Returns the index of the target replica. */
@@ -122,6 +125,10 @@ final class ReplicaLink implements ConnectionHandler {
 
     LinkProber getProber() {
         return prober;
+    }
+
+    InputTimeWriter getTimeWriter() {
+        return timeWriter;
     }
 
     LagDetector getLagDetector() {
@@ -180,6 +187,7 @@ final class ReplicaLink implements ConnectionHandler {
         listener.onOpen(connection.append(new OpenLinkEncoder()));
         stalled = false;
         lagDetector = new LagDetector();
+        timeWriter = new InputTimeWriter(loop, connection);
         prober = new LinkProber(loop, connection, listener::onLinkChange);
         prober.start();
     }

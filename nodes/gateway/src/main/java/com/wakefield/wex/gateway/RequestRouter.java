@@ -18,6 +18,7 @@ import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.timing.OrderLimits;
 import org.agrona.collections.LongHashSet;
 
 /** Turns one login's requests into journal inputs, and passes each to the route of its symbol's partition. */
@@ -63,7 +64,7 @@ final class RequestRouter {
 
     /** Routes {@code message}, which may have waited in the member's socket since {@code socketArrivalNs}. */
     void route(OrderRequestDecoder message, long socketArrivalNs) {
-        long arrivalNs = socketArrivalNs - MICROSECONDS.toNanos(message.queuedUs());
+        long arrivalNs = setLimits(message.queuedUs(), message.deadlineNs(), socketArrivalNs);
         RequestDecoder request = message.request();
         boolean takesOrderId = Requests.checkFormat(request).action() != Action.CANCEL;
         boolean hasValidAttributes = attributes.wrapRequest(message).isValidForOrder();
@@ -118,6 +119,7 @@ final class RequestRouter {
                     + " partition below " + routes.length + ", but has " + request.action() + " and " + partition);
         }
         if (Requests.isForAllPartitions(request) || findPartition(request.symbol()) == partition) {
+            setLimits(0, OrderLimits.NO_DEADLINE, arrivalNs);
             inputEncoder
                     .knownDuplicate(Booleans.encode(false))
                     .firstLoginNumber(message.firstLoginNumber())
@@ -147,6 +149,23 @@ final class RequestRouter {
             }
             return false;
         });
+    }
+
+    /**
+     * Sets the input's earlier wait and its deadline on this gateway's clock, and returns since when it has waited
+     * here.
+     */
+    private long setLimits(int earlierQueuedUs, long statedDeadlineNs, long socketArrivalNs) {
+        long maxDelayNs = directory.getOrderLimits().getMaxDelayNs();
+        inputEncoder.queuedUs(earlierQueuedUs);
+        if (statedDeadlineNs == OrderLimits.NO_DEADLINE) {
+            inputEncoder.deadlineNs(socketArrivalNs - MICROSECONDS.toNanos(earlierQueuedUs) + maxDelayNs);
+            return socketArrivalNs;
+        }
+        long deadlineNs = Math.max(0, Math.min(statedDeadlineNs, loop.getNowNs() + maxDelayNs));
+        inputEncoder.deadlineNs(deadlineNs);
+        // The request was not in the socket before the arrival from which its deadline counts.
+        return Math.max(socketArrivalNs, deadlineNs - maxDelayNs);
     }
 
     /** The directory lacks a symbol that was listed while this gateway was unreachable, until its next poll. */

@@ -1,6 +1,9 @@
 package com.wakefield.wex.gateway;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import com.wakefield.wex.gateway.PendingInputQueue.InputConsumer;
+import com.wakefield.wex.gateway.PendingInputQueue.InputPredicate;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Requests;
@@ -13,8 +16,8 @@ import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.QueueDelayController;
 import com.wakefield.wex.transport.StageLatencies.Stage;
+import com.wakefield.wex.transport.timing.OrderLimits;
 import java.util.function.Predicate;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -35,10 +38,12 @@ final class SessionRoute {
 
     private final EventLoop loop;
     private final PartitionClient partition;
+    private final OrderLimits limits;
     private final MemberOutput output;
     private final int session;
     private final PendingInputQueue pendingInputs = new PendingInputQueue();
     private final AttributeDecoder attributes = new AttributeDecoder();
+    private final InputPredicate overduePredicate = this::isHeldTooLong;
     private final InputConsumer forwarder = this::forwardPendingInput;
     private final InputConsumer expiryHandler = (input, arrivalNs) -> refuseExpiredOrder(input);
     private final OrderInputEncoder massCancelEncoder = new OrderInputEncoder();
@@ -51,6 +56,7 @@ final class SessionRoute {
     private int clientFirstLoginNumber;
 
     private long lastLinkSequence;
+    private long maxHoldNs;
     private long batchEndNs = Long.MIN_VALUE;
     private int batchCancelCount;
     private boolean waiting;
@@ -60,6 +66,7 @@ final class SessionRoute {
     SessionRoute(EventLoop loop, PartitionClient partition, MemberOutput output, LoginId login) {
         this.loop = loop;
         this.partition = partition;
+        this.limits = partition.getOrderLimits();
         this.output = output;
         this.session = login.session();
     }
@@ -97,7 +104,7 @@ final class SessionRoute {
     /** Forwards {@code input}, which has waited since {@code arrivalNs}, or holds it, or refuses it as too old. */
     void submit(OrderInputDecoder input, long arrivalNs) {
         // If another copy may have taken effect, only the partition knows the answer. It expires this one too.
-        if (loop.getNowNs() - arrivalNs > QueueDelayController.MAX_QUEUED_NS
+        if (isOverdue(input, arrivalNs, OrderLimits.MAX_QUEUED_NS)
                 && !Requests.isCancel(input.request().action())
                 && isUnusedId(input.request(), Booleans.decode(input.knownDuplicate()))) {
             refuseAsBusy(input);
@@ -151,8 +158,8 @@ final class SessionRoute {
 
     void expireOrders() {
         boolean exceedsShare = pendingInputs.size() > InputScheduler.ROUND_ROBIN_QUANTUM;
-        long maxQueuedNs = partition.getDelayController().getMaxQueuedNs(exceedsShare);
-        pendingInputs.expireOrders(loop.getNowNs() - maxQueuedNs, expiryHandler);
+        maxHoldNs = partition.getDelayController().getMaxQueuedNs(exceedsShare);
+        pendingInputs.expireOrders(overduePredicate, expiryHandler);
     }
 
     /** Returns whether the scheduler must keep this route among its waiting routes. */
@@ -166,6 +173,15 @@ final class SessionRoute {
     void close() {
         closed = true;
         pendingInputs.clear();
+    }
+
+    private boolean isHeldTooLong(OrderInputDecoder input, long arrivalNs) {
+        return isOverdue(input, arrivalNs, maxHoldNs);
+    }
+
+    private boolean isOverdue(OrderInputDecoder input, long arrivalNs, long maxQueuedNs) {
+        long waitNs = limits.measureWaitNs(MICROSECONDS.toNanos(input.queuedUs()), arrivalNs);
+        return limits.computeQueuedNs(waitNs, input.deadlineNs()) > maxQueuedNs;
     }
 
     /** Counts one overdue cancel, unless the current batch is full. */
@@ -200,7 +216,7 @@ final class SessionRoute {
     }
 
     private void forwardPendingInput(OrderInputDecoder input, long arrivalNs) {
-        loop.getStageLatencies().record(Stage.QUEUE, loop.getNowNs() - arrivalNs);
+        loop.getStageLatencies().record(Stage.QUEUE, loop.getRunningClock().measureSinceNs(arrivalNs));
         forward(input, arrivalNs);
     }
 
@@ -224,6 +240,7 @@ final class SessionRoute {
     }
 
     private void refuseAsBusy(OrderInputDecoder input) {
+        limits.recordRefusal(input.deadlineNs());
         refuseOrder(input, ReportType.BUSY, Reason.NONE);
     }
 }

@@ -36,7 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What the client library does with requests and positions that outlive a connection. */
 class ClientLibraryTest {
     @AutoClose
-    private final TestExchange exchange = new TestExchange();
+    private TestExchange exchange = new TestExchange();
 
     @Test
     void shouldWithdrawUnsentOrdersThatAreCanceledOrOld() {
@@ -121,6 +121,8 @@ class ClientLibraryTest {
 
     @Test
     void shouldNotTradeAnOrderWhoseBusyWasLostOnceItsCancelIsAnswered() {
+        exchange.close();
+        exchange = TestExchange.createWithAllowanceMs(0);
         TestMember seller = restOffer();
         TestMember member = exchange.connect(
                 createOptions(1, ReplayStart.START_OF_DAY, List.of()).withMaxOrderAgeMs(Integer.MAX_VALUE));

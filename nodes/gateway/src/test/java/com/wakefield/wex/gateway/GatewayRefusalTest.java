@@ -61,6 +61,11 @@ class GatewayRefusalTest {
 
     @Test
     void shouldNotAcceptACopyOfAnOrderThatAPausedGatewayRefusesLater() {
+        // Otherwise the gateway may first read that the login has ended, and answer nothing.
+        exchange.getConfig()
+                .getNodes(NodeKind.REPLICA)
+                .forEach(replica ->
+                        exchange.getLink(replica, exchange.getGateway(0)).setBlocked(true));
         SimulatedProcess gateway = exchange.getProcess(exchange.getGateway(0));
         gateway.pause();
         long orderId = member.sendOrder(ACME);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.transport.timing.OrderLimits;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.agrona.DirectBuffer;
@@ -24,7 +25,7 @@ class LinkStabilityTest {
                 exchange.getConfig(),
                 node,
                 0,
-                new Directory(exchange.getConfig()),
+                new Directory(exchange.getConfig(), new OrderLimits(gateway.getLoop(), 0)),
                 new HedgeLimiter(1));
         exchange.waitUntil(partition::hasResponsivePrimary);
         DirectBuffer input = new LoginId(1, 0, 0, 0).encodeInput(login -> {});

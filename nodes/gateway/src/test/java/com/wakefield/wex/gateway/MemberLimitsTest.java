@@ -41,7 +41,8 @@ class MemberLimitsTest {
                     0,
                     false,
                     ClusterSettings.DEFAULTS.feedIntervalMs(),
-                    ClusterSettings.DEFAULTS.timeZone()),
+                    ClusterSettings.DEFAULTS.timeZone(),
+                    ClusterSettings.DEFAULTS.transitAllowanceMs()),
             MAX_BUFFERED_BYTES);
 
     private final TestMember otherMember = exchange.logIn(2);

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedLink;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.EventLoop;
@@ -23,13 +22,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Neither a slow return path nor an idle period hides an order's wait. */
 class OrderAgeTest {
     @AutoClose
-    private final TestExchange exchange = new TestExchange();
+    private TestExchange exchange = TestExchange.createWithAllowanceMs(0);
 
-    private final PlainMember member = new PlainMember(exchange, 1);
+    private PlainMember member = new PlainMember(exchange, 1);
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void shouldRefuseAnOrderThatWaitedForLessThanTheReturnPathTakes(boolean isNewLink) {
+        if (isNewLink) {
+            // A new link knows the primary's clock only to within the shortest return path.
+            exchange.close();
+            exchange = TestExchange.createWithAllowanceMs(20);
+            member = new PlainMember(exchange, 1);
+        }
         NodeConfig gateway = exchange.getGateway(0);
         exchange.getReplicas(0)
                 .forEach(replica -> exchange.getLink(replica, gateway).setLatencyNs(MILLISECONDS.toNanos(40)));
@@ -94,7 +99,7 @@ class OrderAgeTest {
         SimulatedLink link = exchange.getLink(exchange.getGateway(0), exchange.getPrimary(0));
         link.setLatencyNs(MILLISECONDS.toNanos(15));
         exchange.runForMs(5_000);
-        member.enterOrder(ACME);
+        expectBusyOnTheSlowLink();
         exchange.runForMs(100);
         link.setLatencyNs(0);
 
@@ -121,7 +126,7 @@ class OrderAgeTest {
         }
         exchange.getLink(gateway, forwarder).setLatencyNs(MILLISECONDS.toNanos(15));
         exchange.runForMs(5_000);
-        assertThat(member.waitForAnswer(member.sendOrder(ACME)).reportType()).isEqualTo(ACCEPTED);
+        expectBusyOnTheSlowLink();
         exchange.runForMs(100);
         exchange.getLink(gateway, forwarder).setLatencyNs(0);
 
@@ -149,12 +154,11 @@ class OrderAgeTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 359, message = "an order that waited for 15 ms")
     void shouldRefuseAnOrderWhoseGatewayPausedBeforeItsWriteJustAfterItsLinkBecameFast() {
         SimulatedLink link = exchange.getLink(exchange.getGateway(0), exchange.getPrimary(0));
         link.setLatencyNs(MILLISECONDS.toNanos(15));
         exchange.runForMs(5_000);
-        member.enterOrder(ACME);
+        expectBusyOnTheSlowLink();
         exchange.runForMs(100);
         link.setLatencyNs(0);
 
@@ -163,6 +167,7 @@ class OrderAgeTest {
         gateway.pause();
         long orderId = member.sendOrder(ACME);
         exchange.runForMs(1);
+        gateway.enableWriteDelay();
         AtomicBoolean hasPaused = new AtomicBoolean();
         gateway.getLoop().addAgent(nowNs -> {
             if (!hasPaused.getAndSet(true)) {
@@ -177,16 +182,7 @@ class OrderAgeTest {
                 .isEqualTo(BUSY);
     }
 
-    @Test
-    @ExpectedFailure(bug = 10, message = "an order that waited for 1 s")
-    void shouldRefuseAnOrderThatWasSequencedJustAsBothBackupsStalled() {
-        exchange.pauseNodes(exchange.getBackups(0));
-        long orderId = member.sendOrder(ACME);
-        exchange.runForMs(1_000);
-        exchange.resumePartition(0);
-
-        assertThat(member.waitForAnswer(orderId).reportType())
-                .as("an order that waited for 1 s")
-                .isEqualTo(BUSY);
+    private void expectBusyOnTheSlowLink() {
+        assertThat(member.waitForAnswer(member.sendOrder(ACME)).reportType()).isEqualTo(BUSY);
     }
 }

@@ -25,10 +25,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** An order that has waited more than 5 ms in total, wherever in the exchange, never takes effect. */
+/**
+ * Without a transit allowance, an order that has waited more than 5 ms in total, wherever in the exchange, never takes
+ * effect.
+ */
 class QueueLimitTest {
     @AutoClose
-    private final TestExchange exchange = new TestExchange();
+    private final TestExchange exchange = TestExchange.createWithAllowanceMs(0);
 
     private final PlainMember member = new PlainMember(exchange, 1);
     private final long restingOrderId = member.enterOrder(ACME);
@@ -38,9 +41,14 @@ class QueueLimitTest {
 
     @Test
     void shouldReportNoWaitWhileIdle() {
-        exchange.runForMs(1_000);
+        // The smallest allowance that covers the links' 0.1 ms.
+        try (TestExchange idleExchange = TestExchange.createWithAllowanceMs(1)) {
+            PlainMember idleMember = new PlainMember(idleExchange, 1);
+            idleExchange.runForMs(1_000);
 
-        assertThat(member.waitForAnswer(member.sendOrder(ACME)).queuedUs()).isLessThan(100);
+            assertThat(idleMember.waitForAnswer(idleMember.sendOrder(ACME)).queuedUs())
+                    .isLessThan(100);
+        }
     }
 
     @Test

@@ -3,7 +3,6 @@ package com.wakefield.wex.gateway;
 import static com.wakefield.wex.gateway.TestExchange.ACME;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.SettingsTable;
 import com.wakefield.wex.protocol.codec.ReportType;
@@ -53,7 +52,7 @@ class SlowNetworkTest {
         exchange.close();
         exchange = new TestExchange(
                 2,
-                SettingsTable.replaceValue(ClusterSettings.DEFAULTS, "reply_policy", "both-backups"),
+                SettingsTable.replaceValue(TestExchange.createSettings(0), "reply_policy", "both-backups"),
                 GatewayNode.MAX_TOTAL_BUFFERED_BYTES);
         TestMember member = exchange.logIn(1);
         for (NodeConfig backup : exchange.getReplicas(0).subList(1, 3)) {

@@ -65,6 +65,17 @@ final class TestExchange implements AutoCloseable {
                 members);
     }
 
+    static TestExchange createWithAllowanceMs(int transitAllowanceMs) {
+        return new TestExchange(2, createSettings(transitAllowanceMs), GatewayNode.MAX_TOTAL_BUFFERED_BYTES);
+    }
+
+    static ClusterSettings createSettings(int transitAllowanceMs) {
+        return SettingsTable.replaceValue(
+                SettingsTable.replaceValue(ClusterSettings.DEFAULTS, "reserved_orders", "0"),
+                "transit_allowance_ms",
+                Integer.toString(transitAllowanceMs));
+    }
+
     TestExchange(int sessionCount, ClusterSettings settings, long maxGatewayBufferedBytes, MemberRules... members) {
         this(sessionCount, settings, maxGatewayBufferedBytes, SMALL_LOG_SIZES, members);
     }

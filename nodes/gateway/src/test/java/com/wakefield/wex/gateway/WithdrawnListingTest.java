@@ -6,13 +6,17 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.testsupport.Simulation;
+import com.wakefield.wex.transport.timing.OrderLimits;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class WithdrawnListingTest {
     @Test
     void shouldRouteASymbolToThePartitionOfItsLatestListing() {
-        Directory directory = new Directory(createConfig(new Listing("ONE", 10_0000, 1, 0)));
+        Directory directory = new Directory(
+                createConfig(new Listing("ONE", 10_0000, 1, 0)),
+                new OrderLimits(new Simulation(1).startProcess("host").getLoop(), 0));
 
         directory.applyConfig(createConfig(new Listing("TWO", 10_0000, 1, 0)));
         directory.applyConfig(createConfig(new Listing("TWO", 10_0000, 1, 0), new Listing("ONE", 10_0000, 1, 1)));

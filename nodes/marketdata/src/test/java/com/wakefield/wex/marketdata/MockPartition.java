@@ -196,10 +196,14 @@ final class MockPartition {
     }
 
     private void appendOrder(long symbol, Consumer<RequestEncoder> fields) {
-        appendInput(
-                new OrderInputEncoder(),
-                input -> fields.accept(
-                        input.session(SESSION).loginNumber(1).request().symbol(symbol)));
+        // Without the fields that are 0 in a journal.
+        appendEntry(
+                Frame.encodeForVersion(
+                        new OrderInputEncoder(),
+                        3,
+                        input -> fields.accept(
+                                input.session(SESSION).loginNumber(1).request().symbol(symbol))),
+                ProtocolVersion.CURRENT);
         recordTrueBook(symbol);
     }
 

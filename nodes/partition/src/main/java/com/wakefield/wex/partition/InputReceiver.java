@@ -1,7 +1,5 @@
 package com.wakefield.wex.partition;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.Frame;
@@ -13,49 +11,35 @@ import com.wakefield.wex.protocol.codec.InputTimeDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
-import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.SeenReportDecoder;
 import com.wakefield.wex.replication.LostReport;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Numbers the inputs that arrive on one gateway connection, checks their format and their age, and passes them to the
- * sequencer.
- */
+/** Numbers the inputs that arrive on one gateway connection, checks their format, and passes them to the sequencer. */
 final class InputReceiver {
     private final EventLoop loop;
     private final Replica<PartitionState> replica;
-    private final StallDetector stallDetector;
+
     private final Sequencer sequencer;
     private final LoginFilter loginFilter;
     private final OrderInputDecoder orderDecoder = new OrderInputDecoder();
     private final LoginInputDecoder loginDecoder = new LoginInputDecoder();
-    private final OrderInputEncoder orderEncoder = new OrderInputEncoder();
-    private final Frame orderCopy = new Frame();
-    private final UnsafeBuffer orderBuffer = Requests.allocateInput(orderEncoder);
     private final AttributeDecoder attributes = new AttributeDecoder();
+
     private Sequencer.@Nullable LinkProgress progress;
     private long epoch;
     private long nextLinkSequence;
-    private long expectedArrivalNs = Long.MAX_VALUE;
-    private long pathDelayNs;
-    private long forwarderQueuedNs;
-    private boolean refusesOrders;
+    private long sentNs;
+    private long upstreamQueuedNs;
 
-    InputReceiver(
-            EventLoop loop,
-            Replica<PartitionState> replica,
-            Sequencer sequencer,
-            StallDetector stallDetector,
-            LoginFilter loginFilter) {
+    InputReceiver(EventLoop loop, Replica<PartitionState> replica, Sequencer sequencer, LoginFilter loginFilter) {
         this.loginFilter = loginFilter;
         this.loop = loop;
-        this.stallDetector = stallDetector;
+
         this.replica = replica;
         this.sequencer = sequencer;
     }
@@ -77,28 +61,21 @@ final class InputReceiver {
     }
 
     void onInputTime(InputTimeDecoder time) {
-        expectedArrivalNs = time.expectedArrivalNs();
-        pathDelayNs = time.pathDelayNs();
-        forwarderQueuedNs = time.maxQueuedNs();
-        // The time of the read does not show a pause of this process since then.
-        refusesOrders = stallDetector.refusesOrders(loop.refreshTime());
+        sentNs = time.sentNs();
+        upstreamQueuedNs = time.queuedNs();
     }
 
-    /** Adds the time for which the input was delayed on its way here, and marks an order that is too old to trade. */
+    /** {@code input} has waited in the socket since {@code socketArrivalNs} at most, and not before it was sent. */
     void onOrderInput(Frame input, long socketArrivalNs) {
-        boolean isOrder = !Requests.isCancel(
-                Requests.checkFormat(input.decode(orderDecoder).request()).action());
+        Requests.checkFormat(input.decode(orderDecoder).request());
         attributes.wrap(orderDecoder);
-        checkInput(input, orderDecoder.session(), attributes.isValidForOrder() ? 0 : attributes.getLength());
-        // The path can be faster than its estimate, so the sockets' wait counts too, back to when the input was sent.
-        long earliestArrivalNs = Math.max(socketArrivalNs - forwarderQueuedNs, expectedArrivalNs - pathDelayNs);
-        long delayNs = loop.getNowNs() - Math.min(loop.getNowNs(), Math.min(expectedArrivalNs, earliestArrivalNs));
-        int queuedUs = Requests.toQueuedUs(MICROSECONDS.toNanos(orderDecoder.queuedUs()) + delayNs);
-        orderBuffer.putBytes(0, input.getBuffer(), input.getOffset(), input.getLength());
-        orderEncoder
-                .queuedUs(queuedUs)
-                .expired(Booleans.encode(isOrder && (queuedUs > MarketRules.MAX_QUEUED_US || refusesOrders)));
-        append(orderCopy.wrap(orderBuffer, 0));
+        checkInput(
+                input,
+                orderDecoder.session(),
+                attributes.isValidForOrder()
+                        ? input.getLength() - Requests.INPUT_FRAME_LENGTH - attributes.getLength()
+                        : attributes.getLength());
+        append(input, Math.max(socketArrivalNs - upstreamQueuedNs, sentNs));
     }
 
     void onLoginInput(Frame input, Connection link) {
@@ -115,9 +92,13 @@ final class InputReceiver {
     }
 
     private void append(Frame input) {
+        append(input, loop.getNowNs());
+    }
+
+    private void append(Frame input, long waitStartNs) {
         long linkSequence = nextLinkSequence++;
         if (progress != null && replica.canAppend(epoch)) {
-            sequencer.appendLinkInput(progress, linkSequence, input, loop.getNowNs());
+            sequencer.appendLinkInput(progress, linkSequence, input, waitStartNs);
         }
     }
 }

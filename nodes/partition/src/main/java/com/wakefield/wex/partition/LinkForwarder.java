@@ -11,9 +11,6 @@ import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.ForwardLinkDecoder;
 import com.wakefield.wex.protocol.codec.InputTimeDecoder;
 import com.wakefield.wex.protocol.codec.InputTimeEncoder;
-import com.wakefield.wex.protocol.codec.LinkProbeDecoder;
-import com.wakefield.wex.protocol.codec.LinkProbeReplyDecoder;
-import com.wakefield.wex.protocol.codec.LinkProbeReplyEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
@@ -40,15 +37,12 @@ final class LinkForwarder implements ConnectionHandler {
     private final OutputBuffer earlyFrames = new OutputBuffer();
     private final Timer pollTimer;
     private final EventLoop loop;
-    private final LinkProbeReplyDecoder replyDecoder = new LinkProbeReplyDecoder();
-    private final LinkProbeReplyEncoder replyEncoder = new LinkProbeReplyEncoder();
+
     private final InputTimeDecoder timeDecoder = new InputTimeDecoder();
     private final InputTimeEncoder timeEncoder = new InputTimeEncoder();
     private final UnsafeBuffer timeFrame = Frame.allocate(timeEncoder);
     private long earlierQueuedNs;
     private long timedArrivalNs = Long.MIN_VALUE;
-    private long probeArrivalNs;
-    private long probeWaitNs;
 
     LinkForwarder(
             EventLoop loop, ClusterConfig config, NodeConfig node, Connection gateway, ForwardLinkDecoder request) {
@@ -59,7 +53,7 @@ final class LinkForwarder implements ConnectionHandler {
         }
         this.loop = loop;
         this.gateway = gateway;
-        timeEncoder.expectedArrivalNs(Long.MAX_VALUE);
+
         this.pollTimer = loop.createTimer(this::updateReadInterest);
         this.target = loop.connect(
                 replicas.get(request.replicaIndex()).getEndpoint(Service.LINK),
@@ -71,8 +65,8 @@ final class LinkForwarder implements ConnectionHandler {
     void forwardToTarget(Frame frame) {
         if (frame.getType() == InputTimeDecoder.TEMPLATE_ID) {
             InputTimeDecoder time = frame.decode(timeDecoder);
-            timeEncoder.expectedArrivalNs(time.expectedArrivalNs()).pathDelayNs(time.pathDelayNs());
-            earlierQueuedNs = time.maxQueuedNs();
+            timeEncoder.sentNs(time.sentNs());
+            earlierQueuedNs = time.queuedNs();
             appendInputTime();
         } else {
             // The inputs of one InputTime can arrive in several reads, each with its own wait.
@@ -81,12 +75,7 @@ final class LinkForwarder implements ConnectionHandler {
             }
             appendToTarget(frame.getBuffer(), frame.getOffset(), frame.getLength());
         }
-        if (frame.getType() == LinkProbeDecoder.TEMPLATE_ID) {
-            probeArrivalNs = gateway.getArrivalNs();
-            if (target.isOpen()) {
-                flushProbe();
-            }
-        }
+
         updateReadInterest();
     }
 
@@ -98,17 +87,12 @@ final class LinkForwarder implements ConnectionHandler {
     @Override
     public void onOpen(Connection connection) {
         target.sendFrames(earlyFrames);
-        flushProbe();
         updateReadInterest();
     }
 
     @Override
     public void onFrame(Connection connection, Frame frame) {
-        if (frame.getType() == LinkProbeReplyDecoder.TEMPLATE_ID) {
-            forwardProbeReply(frame.decode(replyDecoder));
-        } else {
-            gateway.appendFrames(frame.getBuffer(), frame.getOffset(), frame.getLength());
-        }
+        gateway.appendFrames(frame.getBuffer(), frame.getOffset(), frame.getLength());
         updateReadInterest();
     }
 
@@ -117,10 +101,10 @@ final class LinkForwarder implements ConnectionHandler {
         gateway.disconnect(DisconnectReason.CLOSED, "cannot forward: " + message);
     }
 
-    /** Adds the wait of the current read, which an outdated path delay would otherwise hide from the primary. */
+    /** Adds the wait of the current read. The times and deadlines are already on the primary's clock. */
     private void appendInputTime() {
         timedArrivalNs = gateway.getArrivalNs();
-        timeEncoder.maxQueuedNs(earlierQueuedNs + loop.refreshTime() - timedArrivalNs);
+        timeEncoder.queuedNs(earlierQueuedNs + loop.getRunningClock().measureSinceNs(timedArrivalNs));
         appendToTarget(timeFrame, 0, timeFrame.capacity());
     }
 
@@ -131,22 +115,6 @@ final class LinkForwarder implements ConnectionHandler {
             int earlyOffset = earlyFrames.claim(length);
             earlyFrames.getBuffer().putBytes(earlyOffset, frame, offset, length);
         }
-    }
-
-    private void flushProbe() {
-        target.flushUnlessPaced();
-        probeWaitNs = loop.refreshTime() - probeArrivalNs;
-    }
-
-    /** Adds the waits in this replica. The gateway would take them for distance, and excuse them in its orders too. */
-    private void forwardProbeReply(LinkProbeReplyDecoder reply) {
-        long replyWaitNs = loop.refreshTime() - target.getArrivalNs();
-        gateway.append(replyEncoder)
-                .timeNs(reply.timeNs())
-                .gatewayCount(reply.gatewayCount())
-                .appliedPosition(reply.appliedPosition())
-                .maxQueuedNs(reply.maxQueuedNs() + probeWaitNs + replyWaitNs);
-        gateway.flushUnlessPaced();
     }
 
     private void updateReadInterest() {

@@ -2,6 +2,7 @@ package com.wakefield.wex.partition;
 
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.partition.admission.BacklogMonitor;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.ForwardLinkDecoder;
@@ -32,7 +33,7 @@ final class LinkServer implements Acceptor {
     private final Sequencer sequencer;
     private final ReportSubscriptions subscriptions;
     private final DisconnectMonitor disconnectMonitor;
-    private final StallDetector stallDetector;
+    private final BacklogMonitor backlog;
     private final LoginFilter loginFilter;
     private final GatewayRoutes gatewayRoutes;
     private final CreditController credit = new CreditController();
@@ -48,7 +49,8 @@ final class LinkServer implements Acceptor {
             ClusterConfig config,
             NodeConfig node,
             Replica<PartitionState> replica,
-            Sequencer sequencer) {
+            Sequencer sequencer,
+            BacklogMonitor backlog) {
         this.loop = loop;
         this.config = config;
         this.node = node;
@@ -56,11 +58,11 @@ final class LinkServer implements Acceptor {
         this.replica = replica;
         this.sequencer = sequencer;
         this.disconnectMonitor = new DisconnectMonitor(loop, replica, sequencer);
-        this.stallDetector = new StallDetector(replica);
+        this.backlog = backlog;
         this.loginFilter = new LoginFilter(replica, disconnectMonitor);
         this.gatewayRoutes = new GatewayRoutes(loop, replica, disconnectMonitor);
         gatewayRoutes.applyConfig(config);
-        // An unnoticed wait of a probe would count as distance, which a gateway excuses in its orders too.
+        // A pause during a longer sleep would count as a wait of the orders in the sockets and in the backlog.
         loop.enablePauseDetection(() -> forwarderCount > 0 || disconnectMonitor.hasLogins());
         this.subscriptions = new ReportSubscriptions(new MatchTimer(loop));
     }
@@ -81,7 +83,7 @@ final class LinkServer implements Acceptor {
         }
         disconnectMonitor.onServingRoleChange();
         gatewayRoutes.onServingRoleChange();
-        stallDetector.onServingRoleChange();
+        backlog.onServingRoleChange();
         connections.forEach(this::sendStatus);
     }
 
@@ -91,11 +93,11 @@ final class LinkServer implements Acceptor {
         }
         int workCount = 0;
         credit.updateCredit(
-                nowNs,
+                loop.getRunningClock().getNowNs(),
                 replica.getStateMachine().getLinkInputCount(),
                 replica.getAppliedPosition() == replica.getSavedPosition());
         int creditPerMs = Math.max(1, credit.getCreditPerMs() / Math.max(1, activeLinkCount));
-        boolean stalled = stallDetector.poll(nowNs);
+        boolean stalled = backlog.poll();
         activeLinkCount = 0;
         for (int index = 0; index < gatewayLinks.size(); index++) {
             GatewayLink link = gatewayLinks.get(index);
@@ -144,7 +146,7 @@ final class LinkServer implements Acceptor {
                 follower.onFrame(connection, frame);
             } else if (frame.getType() == OpenLinkDecoder.TEMPLATE_ID) {
                 long linkId = frame.decode(new OpenLinkDecoder()).linkId();
-                InputReceiver receiver = new InputReceiver(loop, replica, sequencer, stallDetector, loginFilter);
+                InputReceiver receiver = new InputReceiver(loop, replica, sequencer, loginFilter);
                 gatewayLink = new GatewayLink(loop, replica, connection, linkId, receiver, subscriptions);
                 gatewayLinks.add(gatewayLink);
                 onGatewayFrame(gatewayLink, connection, frame);

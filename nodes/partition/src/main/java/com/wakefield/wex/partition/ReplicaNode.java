@@ -6,6 +6,8 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.matching.MatchingEngine;
+import com.wakefield.wex.partition.admission.BacklogMonitor;
+import com.wakefield.wex.partition.admission.InputBatch;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.JournalOrigin;
@@ -19,6 +21,7 @@ import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
+import com.wakefield.wex.transport.timing.OrderLimits;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +34,7 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
     private final int partition;
     private final Disk disk;
     private final Replica<PartitionState> replica;
+    private final OrderLimits orderLimits;
     private final Sequencer sequencer;
     private final CommandService commandService;
     private final LinkServer linkServer;
@@ -65,10 +69,12 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
                 conditions,
                 () -> new PartitionState(matcherExecutor),
                 new Listener());
-        this.sequencer = new Sequencer(loop, replica, config, partition);
+        this.orderLimits = new OrderLimits(loop, config.settings().transitAllowanceMs());
+        BacklogMonitor backlog = new BacklogMonitor(loop, replica);
+        this.sequencer = new Sequencer(loop, replica, config, partition, new InputBatch(orderLimits, backlog));
         this.commandService = new CommandService(loop, replica, sequencer, config, partition);
         this.marketMonitor = new MarketMonitor(loop, replica);
-        this.linkServer = new LinkServer(loop, config, node, replica, sequencer);
+        this.linkServer = new LinkServer(loop, config, node, replica, sequencer, backlog);
         replica.getDrainedStateMachine()
                 .getEngine()
                 .reserveCapacity(config.settings().reservedOrders());
@@ -101,6 +107,7 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
         replica.collectMetrics(sink);
         commandService.collectMetrics(sink);
         marketMonitor.collectMetrics(sink);
+        orderLimits.collectMetrics(sink);
     }
 
     @Override

@@ -1,10 +1,9 @@
 package com.wakefield.wex.partition;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.matching.MatchingEngine;
+import com.wakefield.wex.partition.admission.InputBatch;
 import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
@@ -22,7 +21,6 @@ import com.wakefield.wex.transport.EventLoop;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what the primary journals: mass cancel steps, and each gateway input exactly once.
@@ -37,14 +35,6 @@ final class Sequencer {
     /** Bounds how long mass cancels can delay other inputs in each replication round trip. */
     private static final int MASS_CANCEL_STEPS_PER_ENTRY = 2;
 
-    /** An entry has one timestamp, so the times at which its inputs' ages were judged may differ only this much. */
-    private static final long MAX_ENTRY_SPAN_NS = MILLISECONDS.toNanos(1);
-
-    /** An entry is matched whole, and its length does not bound the number of packed orders closely enough. */
-    private static final int MAX_LINK_INPUTS_PER_ENTRY = 448;
-
-    private static final long NO_INPUT = Long.MAX_VALUE;
-
     private final EventLoop loop;
     private final Replica<PartitionState> replica;
     private final ClusterConfig config;
@@ -56,13 +46,14 @@ final class Sequencer {
     /** The last orders of the open run, which the open entry has room for but does not hold yet. */
     private final OrderPacker packer = new OrderPacker();
 
-    private @Nullable LinkProgress openRun;
-    private int linkInputCount;
-    private long continuePosition;
+    private final InputBatch batch;
 
-    // When the open entry got its first and its last input from a gateway.
-    private long firstInputNs = NO_INPUT;
-    private long lastInputNs;
+    // The origin of each input of the batch.
+    private final LinkProgress[] batchLinks = new LinkProgress[InputBatch.CAPACITY];
+    private final long[] batchLinkSequences = new long[InputBatch.CAPACITY];
+
+    private boolean hasOpenRun;
+    private long continuePosition;
 
     /** The last journaled input of one gateway process, whether or not it is saved yet. */
     static final class LinkProgress {
@@ -75,7 +66,8 @@ final class Sequencer {
         }
     }
 
-    Sequencer(EventLoop loop, Replica<PartitionState> replica, ClusterConfig config, int partition) {
+    Sequencer(EventLoop loop, Replica<PartitionState> replica, ClusterConfig config, int partition, InputBatch batch) {
+        this.batch = batch;
         this.loop = loop;
         this.replica = replica;
         this.config = config;
@@ -85,10 +77,7 @@ final class Sequencer {
     /** Call this on becoming the serving primary, when every entry is applied. Starts an empty journal. */
     void start() {
         progressByLinkId.clear();
-        packer.clear();
-        openRun = null;
-        linkInputCount = 0;
-        firstInputNs = NO_INPUT;
+        batch.clear();
         continuePosition = 0;
         MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
         if (engine.getTradingDay() == 0) {
@@ -148,30 +137,24 @@ final class Sequencer {
                 linkId, key -> new LinkProgress(key, replica.getStateMachine().getLinkSequence(key)));
     }
 
-    /** Journals input number {@code linkSequence} of a link, unless the journal already has it. */
-    void appendLinkInput(LinkProgress link, long linkSequence, Frame input, long nowNs) {
+    /**
+     * Journals input number {@code linkSequence} of a link, unless the journal already has it. See
+     * {@link InputBatch#add}.
+     */
+    void appendLinkInput(LinkProgress link, long linkSequence, Frame input, long waitStartNs) {
         if (linkSequence <= link.linkSequence) {
             return;
         }
         if (linkSequence != link.linkSequence + 1) {
             throw new ProtocolException("linkSequence is " + linkSequence + ", expected " + (link.linkSequence + 1));
         }
-        if (nowNs - MAX_ENTRY_SPAN_NS > firstInputNs || linkInputCount == MAX_LINK_INPUTS_PER_ENTRY) {
-            sealEntry();
-        }
-        if (link != openRun) {
-            closeRun();
-        }
-        reserve(input.getLength());
-        if (!packer.tryAdd(input)) {
-            appendPackedOrders();
-            appendFrame(input);
-        }
-        linkInputCount++;
         link.linkSequence = linkSequence;
-        openRun = link;
-        firstInputNs = Math.min(firstInputNs, nowNs);
-        lastInputNs = nowNs;
+        batchLinks[batch.size()] = link;
+        batchLinkSequences[batch.size()] = linkSequence;
+        batch.add(input, waitStartNs);
+        if (batch.size() == InputBatch.CAPACITY) {
+            journalBatch();
+        }
     }
 
     /** Completes the open entry. Call this before the replica does its work. */
@@ -179,7 +162,7 @@ final class Sequencer {
         if (!replica.canAppend(replica.getServingEpoch())) {
             return;
         }
-        closeRun();
+        journalBatch();
         if (replica.getAppliedPosition() > continuePosition
                 && replica.getStateMachine().getPipeline().hasUnfinishedMassCancel()) {
             for (int step = 0; step < MASS_CANCEL_STEPS_PER_ENTRY; step++) {
@@ -187,38 +170,50 @@ final class Sequencer {
             }
             continuePosition = replica.getEndPosition();
         }
-        if (firstInputNs != NO_INPUT) {
-            sealEntry();
-        }
     }
 
     /** Journals an input that comes from no gateway. The replica must be able to append. */
     void appendOwnInput(DirectBuffer input) {
-        reserve(input.capacity());
-        appendPackedOrders();
+        journalBatch();
+        if (replica.getRemainingEntryLength() < input.capacity()) {
+            replica.sealEntry();
+        }
         replica.appendInput(input, 0, input.capacity());
     }
 
-    private void reserve(int length) {
-        if (replica.getRemainingEntryLength() < packer.getLength() + length + PROGRESS_LENGTH) {
-            sealEntry();
+    /** The loop's time, which an entry gets as its timestamp, must not advance after the limits are applied. */
+    private void journalBatch() {
+        if (batch.size() == 0) {
+            return;
         }
+        loop.refreshTime();
+        batch.applyLimits();
+        for (int index = 0; index < batch.size(); index++) {
+            Frame input = batch.getInput(index);
+            if (index > 0 && batchLinks[index] != batchLinks[index - 1]) {
+                closeRun(index - 1);
+            }
+            if (replica.getRemainingEntryLength() < packer.getLength() + input.getLength() + PROGRESS_LENGTH) {
+                closeRun(index - 1);
+                replica.sealEntry();
+            }
+            if (!packer.tryAdd(input)) {
+                appendPackedOrders();
+                appendFrame(input);
+            }
+            hasOpenRun = true;
+        }
+        closeRun(batch.size() - 1);
+        replica.sealEntry();
+        batch.clear();
     }
 
-    /** An input is sequenced when it is appended. A pause of this process since then must not date it later. */
-    private void sealEntry() {
-        closeRun();
-        replica.sealEntry(firstInputNs == NO_INPUT ? 0 : loop.getNowNs() - lastInputNs);
-        linkInputCount = 0;
-        firstInputNs = NO_INPUT;
-    }
-
-    private void closeRun() {
-        if (openRun != null) {
+    private void closeRun(int lastIndex) {
+        if (hasOpenRun) {
             appendPackedOrders();
-            progressEncoder.linkId(openRun.linkId).linkSequence(openRun.linkSequence);
+            progressEncoder.linkId(batchLinks[lastIndex].linkId).linkSequence(batchLinkSequences[lastIndex]);
             replica.appendInput(progressInput, 0, PROGRESS_LENGTH);
-            openRun = null;
+            hasOpenRun = false;
         }
     }
 

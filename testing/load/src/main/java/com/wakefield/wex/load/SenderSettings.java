@@ -49,7 +49,8 @@ record SenderSettings(
                 spin,
                 requireNonNullElse(options.writeIntervalUs, isLocal ? 0 : REMOTE_WRITE_INTERVAL_US),
                 options.timeoutSeconds,
-                requireNonNullElse(options.maxTransitMs, DEFAULT_MAX_TRANSIT_MS),
+                requireNonNullElse(options.maxTransitMs, DEFAULT_MAX_TRANSIT_MS)
+                        + config.settings().transitAllowanceMs(),
                 isLocal || options.maxTransitMs != null ? 0 : REMOTE_RETRANSMISSION_DELAY_MS,
                 options.ownsProcess ? cpuPlan : CpuPlan.SHARED);
     }

@@ -19,7 +19,7 @@ class SenderSettingsTest {
 
         SenderSettings settings = SenderSettings.choose(config, new LoadOptions(), List.of());
 
-        assertThat(settings.maxTransitMs()).as("the transit allowance in ms").isEqualTo(5);
+        assertThat(settings.maxTransitMs()).as("the transit allowance in ms").isEqualTo(5 + 25);
         assertThat(settings.retransmissionDelayMs()).isEqualTo(250);
     }
 }

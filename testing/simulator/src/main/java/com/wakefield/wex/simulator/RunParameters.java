@@ -40,7 +40,8 @@ record RunParameters(
                         0,
                         false,
                         ClusterSettings.DEFAULTS.feedIntervalMs(),
-                        ClusterSettings.DEFAULTS.timeZone()),
+                        ClusterSettings.DEFAULTS.timeZone(),
+                        0),
                 new LogSizes(
                         Choices.pick(random, List.of(4096, 16_384, 65_536)),
                         MIN_CACHE_LENGTH,

@@ -70,7 +70,8 @@ abstract class ScriptedScenario {
                 0,
                 false,
                 ClusterSettings.DEFAULTS.feedIntervalMs(),
-                ClusterSettings.DEFAULTS.timeZone());
+                ClusterSettings.DEFAULTS.timeZone(),
+                ClusterSettings.DEFAULTS.transitAllowanceMs());
         LogSizes logSizes = new LogSizes(16_384, RunParameters.MIN_CACHE_LENGTH);
         return new RunParameters(counts, settings, logSizes, 1, 2, 65_536, List.of(), false);
     }

@@ -15,7 +15,7 @@ class CheckAllowanceIT extends SystemTestBase {
     /** The simulator allows as much for transit as the limit itself, which is the largest margin for jitter. */
     @Test
     void shouldTimeOrdersOnLoopbackAsStrictlyAsTheSimulator() throws IOException {
-        createCluster("--sessions 4 --set reserved_orders=1000");
+        createCluster("--sessions 4 --set reserved_orders=1000 --set transit_allowance_ms=0");
         runWex("load --dir D --output O --profile steady --rate 100 --seconds 1 --no-warm-up");
 
         LongSummaryStatistics allowancesNs = new LongSummaryStatistics();

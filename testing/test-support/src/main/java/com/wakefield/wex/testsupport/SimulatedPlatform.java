@@ -32,7 +32,7 @@ final class SimulatedPlatform implements Platform, Clock {
 
     @Override
     public long getWallClockNs() {
-        return process.getHost().getWallClockNs();
+        return process.getHost().getWallClockNs() + process.getCpuTimeNs();
     }
 
     @Override

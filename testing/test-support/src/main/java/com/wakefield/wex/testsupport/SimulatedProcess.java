@@ -1,5 +1,6 @@
 package com.wakefield.wex.testsupport;
 
+import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -173,8 +174,12 @@ public final class SimulatedProcess {
         return delaysWrites ? cpuTimeNs : 0;
     }
 
+    /** The cost stands for the handling of the frames, during which the loop reads its clock. */
     void chargeRead(int length) {
-        chargeCpuTime(length * readCostNsPerByte);
+        for (int remaining = length; remaining > 0 && readCostNsPerByte > 0; remaining -= Connection.STEP_LENGTH) {
+            chargeCpuTime(Math.min(remaining, Connection.STEP_LENGTH) * readCostNsPerByte);
+            loop.getRunningClock().advanceTo(platform.getMonotonicNs());
+        }
     }
 
     void wake() {

@@ -61,6 +61,23 @@ class ArrivalEstimatorTest {
     }
 
     @Test
+    void shouldKeepTheAgeOfWhatFollowsAFullCongestionWindowOnce() {
+        pauseForMs(20);
+
+        assertThat(readAndGetWaitMs(630, false)).isEqualTo(20);
+        assertThat(readAndGetWaitMs(630, false)).isEqualTo(21);
+        assertThat(readAndGetWaitMs(630, false)).isZero();
+    }
+
+    @Test
+    void shouldForgetAFullCongestionWindowThatNothingFollows() {
+        pauseForMs(20);
+        readAndRun(630, false, 2_500);
+
+        assertThat(readAndGetWaitMs(630, false)).isZero();
+    }
+
+    @Test
     void shouldForgetAFullReceiveBufferAfterAsLongAsTheWait() {
         pauseForMs(20);
         readAndGetWaitMs(40_000, false);

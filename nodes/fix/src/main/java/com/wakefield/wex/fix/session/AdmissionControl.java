@@ -8,12 +8,13 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.QueueDelayController;
 import com.wakefield.wex.transport.RoundTripEstimator;
 import com.wakefield.wex.transport.StageLatencies.Stage;
+import com.wakefield.wex.transport.timing.OrderLimits;
 import org.agrona.collections.LongArrayQueue;
 
 /**
- * Measures how long orders wait in the FIX gateway, and decides which have waited too long. It times a request on the
- * primary's clock, from its arrival in the member's socket until it is saved, less what {@link SaveMeter} does not
- * count.
+ * Applies {@link OrderLimits} in the FIX gateway. An order queues for the primary's event loop twice: until its entry
+ * is sent, and from a backup's acknowledgement until it is forwarded. The syncs and the wire between count toward its
+ * deadline only.
  */
 final class AdmissionControl {
     // After an order has expired, the sessions that send most are refused early, which costs half as much.
@@ -29,37 +30,44 @@ final class AdmissionControl {
 
     private final EventLoop loop;
     private final Replica<?> replica;
-    private final SaveMeter saveMeter;
+    private final OrderLimits limits;
     private final QueueDelayController journalDelay = new QueueDelayController();
+
     // The controller forgets its own estimate when idle.
     private final RoundTripEstimator saveLatency = new RoundTripEstimator();
-    // For each unsaved request, its wait in the socket, the time at which it was read, and the position of its entry.
-    private final LongArrayQueue unsavedRequests = new LongArrayQueue();
+
+    // For each unsaved request in turn: the start of its wait, or once its entry is sent, the duration; its deadline.
+    private final LongArrayQueue waitStartsNs = new LongArrayQueue();
+    private final LongArrayQueue waitsNs = new LongArrayQueue();
+    private final LongArrayQueue deadlinesNs = new LongArrayQueue();
+
     private long endPosition;
-    private long savedSocketWaitNs;
-    private long savedReadNs;
-    private long savedEntryPosition;
+    private long savedWaitNs;
+    private long savedDeadlineNs;
     private long lastExpiryNs;
 
-    AdmissionControl(EventLoop loop, Replica<?> replica, SaveMeter saveMeter) {
-        this.saveMeter = saveMeter;
+    AdmissionControl(EventLoop loop, Replica<?> replica, OrderLimits limits) {
         this.loop = loop;
         this.replica = replica;
+        this.limits = limits;
         this.endPosition = replica.getEndPosition();
     }
 
-    /** Call this after applying entries. */
-    void poll(long nowNs) {
+    /** Call this after sending and applying entries. */
+    void poll() {
+        while (!waitStartsNs.isEmpty()) {
+            waitsNs.addLong(limits.measureWaitNs(0, waitStartsNs.removeLong()));
+        }
+        long runningNs = loop.getRunningClock().getNowNs();
         if (replica.getEndPosition() > endPosition) {
             endPosition = replica.getEndPosition();
-            journalDelay.onSend(endPosition, nowNs);
+            journalDelay.onSend(endPosition, runningNs);
         }
-        long latencyNs = journalDelay.onAcknowledge(replica.getAppliedPosition(), nowNs);
+        long latencyNs = journalDelay.onAcknowledge(replica.getAppliedPosition(), runningNs);
         if (latencyNs >= 0) {
-            saveLatency.addSample(latencyNs, nowNs);
+            saveLatency.addSample(latencyNs, runningNs);
         }
-        saveMeter.onApplied(replica.getAppliedPosition(), nowNs);
-        if (nowNs - lastExpiryNs > OVERLOAD_DURATION_NS) {
+        if (loop.getNowNs() - lastExpiryNs > OVERLOAD_DURATION_NS) {
             journalDelay.onQueueEmpty();
         }
     }
@@ -68,40 +76,66 @@ final class AdmissionControl {
     boolean isAckImminent() {
         return replica.getAppliedPosition() < endPosition
                 && saveLatency.getBaseRoundTripNs() < MAX_POLLED_LATENCY_NS
-                && journalDelay.getOldestAgeNs(loop.getNowNs()) < MAX_POLLED_AGE_NS;
+                && getOldestEntryAgeNs() < MAX_POLLED_AGE_NS;
     }
 
     /**
-     * Returns whether an order gets busy at once. {@code batchIndex} counts its session's requests that were in the
-     * socket together.
+     * Returns whether an order gets busy at once. It reached the exchange at {@code arrivalNs}, and has been in queues
+     * since {@code waitStartNs}. {@code batchIndex} counts its session's requests that were in the socket together.
      */
-    boolean refusesOrder(long arrivalNs, int batchIndex) {
-        long journalDelayNs = journalDelay.getOldestAgeNs(loop.getNowNs()) - saveMeter.getMaxSaveNs();
-        return journalDelayNs > QueueDelayController.MAX_QUEUED_NS
-                || loop.getNowNs() - arrivalNs > journalDelay.getMaxQueuedNs(batchIndex >= FAIR_BATCH_SIZE);
+    boolean refusesOrder(long arrivalNs, long waitStartNs, int batchIndex) {
+        long deadlineNs = arrivalNs + limits.getMaxDelayNs();
+        boolean isRefused = getOldestEntryAgeNs() > limits.getMaxDelayNs()
+                || limits.computeQueuedNs(limits.measureWaitNs(0, waitStartNs), deadlineNs)
+                        > journalDelay.getMaxQueuedNs(batchIndex >= FAIR_BATCH_SIZE);
+        if (isRefused) {
+            limits.recordRefusal(deadlineNs);
+        }
+        return isRefused;
     }
 
-    void onRequestAppended(long arrivalNs) {
-        unsavedRequests.addLong(loop.getNowNs() - arrivalNs);
-        unsavedRequests.addLong(loop.getNowNs());
-        unsavedRequests.addLong(replica.getEndPosition());
+    void onRequestAppended(long arrivalNs, long waitStartNs) {
+        waitStartsNs.addLong(waitStartNs);
+        deadlinesNs.addLong(arrivalNs + limits.getMaxDelayNs());
     }
 
     void onRequestSaved() {
-        savedSocketWaitNs = unsavedRequests.removeLong();
-        savedReadNs = unsavedRequests.removeLong();
-        savedEntryPosition = unsavedRequests.removeLong();
+        savedWaitNs = waitsNs.removeLong();
+        savedDeadlineNs = deadlinesNs.removeLong();
     }
 
-    /** Returns how long the order that was saved last has waited. Past the queue limit it has expired. */
+    /** Returns the deadline of the order that was saved last. */
+    long getSavedDeadlineNs() {
+        return savedDeadlineNs;
+    }
+
+    /** Returns how long the order that was saved last has been in queues. */
     long measureSavedOrder() {
-        long queuedNs =
-                savedSocketWaitNs + saveMeter.measureWaitNs(savedEntryPosition, savedReadNs, loop.refreshTime());
-        loop.getStageLatencies().record(Stage.QUEUE, queuedNs);
-        if (queuedNs > QueueDelayController.MAX_QUEUED_NS) {
+        loop.refreshTime();
+        // The acknowledgement came after the previous poll, and no sooner than the fastest recent one.
+        long ackWaitNs = Math.min(
+                limits.measureWaitNs(0, loop.getEarliestArrivalNs()),
+                getOldestEntryAgeNs() - saveLatency.getBaseRoundTripNs());
+        long waitNs = savedWaitNs + Math.max(0, ackWaitNs);
+        loop.getStageLatencies().record(Stage.QUEUE, waitNs);
+        return waitNs;
+    }
+
+    /**
+     * Returns {@link OrderLimits#computeQueuedNs} of the order that was saved last. Past the queue limit it has
+     * expired.
+     */
+    long admitSavedOrder(long waitNs) {
+        long queuedNs = limits.computeQueuedNs(waitNs, savedDeadlineNs);
+        if (queuedNs > OrderLimits.MAX_QUEUED_NS) {
+            limits.recordRefusal(savedDeadlineNs);
             lastExpiryNs = loop.getNowNs();
             journalDelay.onOrderExpired();
         }
         return queuedNs;
+    }
+
+    private long getOldestEntryAgeNs() {
+        return journalDelay.getOldestAgeNs(loop.getRunningClock().getNowNs());
     }
 }

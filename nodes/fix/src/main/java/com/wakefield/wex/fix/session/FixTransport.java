@@ -3,8 +3,8 @@ package com.wakefield.wex.fix.session;
 import com.wakefield.wex.transport.ArrivalEstimator;
 import com.wakefield.wex.transport.ByteConnection;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.QueueDelayController;
 import com.wakefield.wex.transport.Socket;
+import com.wakefield.wex.transport.timing.OrderLimits;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -66,8 +66,8 @@ final class FixTransport implements ByteConnection.Handler {
         if (tlsLayer != null) {
             tlsLayer.encryptOutput();
         }
-        arrivalEstimator.onWrite(socket);
         connection.flush();
+        loop.refreshTime();
     }
 
     /** Returns the number of flushed bytes that the socket has not accepted yet. */
@@ -75,9 +75,16 @@ final class FixTransport implements ByteConnection.Handler {
         return connection.getPendingBytes();
     }
 
-    /** Returns since when the current input may have waited: in the socket, and before that in a backup's proxy. */
+    /**
+     * Returns the earliest time at which the current input can have reached the exchange, here or at a backup's proxy.
+     */
     long getArrivalNs() {
         return proxyLink == null ? getSocketArrivalNs() : proxyLink.getArrivalNs();
+    }
+
+    /** Returns {@link #getSocketArrivalNs}, less the current input's wait in a backup's proxy. */
+    long getWaitStartNs() {
+        return getSocketArrivalNs() - (proxyLink == null ? 0 : proxyLink.getQueuedNs());
     }
 
     /** Returns since when the input of the latest read may have waited in the socket. */
@@ -109,7 +116,7 @@ final class FixTransport implements ByteConnection.Handler {
         arrivalEstimator.onRead(input.limit(), connection.wasReadFull());
         arrivalEstimator.onReadEnd(socket);
         boolean hasBacklog =
-                connection.wasReadFull() && loop.getNowNs() - getSocketArrivalNs() > QueueDelayController.MAX_QUEUED_NS;
+                connection.wasReadFull() && loop.getNowNs() - getSocketArrivalNs() > OrderLimits.MAX_QUEUED_NS;
         connection.setMaxReadLength(hasBacklog ? BACKLOG_READ_LENGTH : INPUT_CAPACITY);
         if (!hasReceivedInput && input.hasRemaining()) {
             hasReceivedInput = true;
@@ -138,7 +145,7 @@ final class FixTransport implements ByteConnection.Handler {
         if (proxyLink == null) {
             connection.appendBytes(bytes);
         } else {
-            proxyLink.appendData(bytes, 0);
+            proxyLink.appendData(bytes, loop.getNowNs());
         }
     }
 

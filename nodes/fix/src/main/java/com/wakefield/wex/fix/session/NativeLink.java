@@ -1,7 +1,6 @@
 package com.wakefield.wex.fix.session;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -18,7 +17,6 @@ import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.FixPartitionMassCancelEncoder;
 import com.wakefield.wex.protocol.codec.FixSymbolRouteDecoder;
 import com.wakefield.wex.protocol.codec.GatewayQueryDecoder;
-import com.wakefield.wex.protocol.codec.InputTimeEncoder;
 import com.wakefield.wex.protocol.codec.LinkProbeReplyDecoder;
 import com.wakefield.wex.protocol.codec.LoginAcceptedDecoder;
 import com.wakefield.wex.protocol.codec.LoginEncoder;
@@ -35,6 +33,7 @@ import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.LinkProber;
 import com.wakefield.wex.transport.Timer;
+import com.wakefield.wex.transport.timing.OrderLimits;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -67,9 +66,6 @@ final class NativeLink implements ConnectionHandler {
     private static final long MAX_RETRY_DELAY_NS = MILLISECONDS.toNanos(250);
     private static final long READ_PAUSE_NS = MILLISECONDS.toNanos(1);
 
-    /** Orders that are sent within this time share one InputTime. */
-    private static final long BATCH_DURATION_NS = MICROSECONDS.toNanos(50);
-
     private final SessionServer server;
     private final Account account;
     private final Runnable reportListener;
@@ -81,14 +77,14 @@ final class NativeLink implements ConnectionHandler {
     private final LostOrders lostOrders;
     private final int maxBacklogBytes;
     private final OrderRequestEncoder requestEncoder = new OrderRequestEncoder();
-    private final InputTimeEncoder timeEncoder = new InputTimeEncoder();
+
     private final ReportDecoder report = new ReportDecoder();
     private final long[] replayEndsByPartition;
     private final BitSet replayingPartitions = new BitSet();
     private final FirstReplay firstReplay;
     private @Nullable Connection connection;
     private @Nullable LinkProber prober;
-    private long batchStartNs;
+
     private long gatewayIndex;
     private long retryDelayNs = MIN_RETRY_DELAY_NS;
     private long firstRequestId;
@@ -165,8 +161,12 @@ final class NativeLink implements ConnectionHandler {
                 .connect(directory.getGateway(gatewayIndex), OPTIONS, directory.getNativeCredentials(account), this);
     }
 
-    /** {@code queuedUs} is how long an order has waited in this shard. */
-    void send(RequestDecoder request, Attributes attributes, int firstLoginNumber, int queuedUs) {
+    /**
+     * An order has waited {@code queuedUs} in this shard, and has {@code deadlineNs} on its clock. A cancel has
+     * neither.
+     */
+    void send(RequestDecoder request, Attributes attributes, int firstLoginNumber, int queuedUs, long deadlineNs) {
+        long gatewayDeadlineNs = OrderLimits.NO_DEADLINE;
         if (Requests.isCancel(request.action())) {
             lastCancelRequestId = request.requestId();
             watchdog.onCancelSent();
@@ -177,13 +177,15 @@ final class NativeLink implements ConnectionHandler {
                 return;
             }
         } else if (loggedIn) {
-            startBatchIfDue();
+            // The reply to the first probe precedes the acceptance of the login.
+            gatewayDeadlineNs = requireNonNull(prober).getPeerClock().toPeerTimeNs(deadlineNs);
         }
         if (loggedIn) {
             requireNonNull(connection)
                     .append(requestEncoder, attributes.getLength())
                     .firstLoginNumber(firstLoginNumber)
-                    .queuedUs(queuedUs);
+                    .queuedUs(queuedUs)
+                    .deadlineNs(gatewayDeadlineNs);
             Requests.copy(request, requestEncoder.request());
             attributes.copyTo(requestEncoder.buffer(), requestEncoder.limit());
         }
@@ -292,15 +294,6 @@ final class NativeLink implements ConnectionHandler {
         retryDelayNs = Math.min(2 * retryDelayNs, MAX_RETRY_DELAY_NS);
     }
 
-    /** An order's wait is counted here until the start of its batch, and by the order gateway from then on. */
-    private void startBatchIfDue() {
-        long nowNs = server.getLoop().getNowNs();
-        if (prober != null && !prober.isStarting() && nowNs - batchStartNs > BATCH_DURATION_NS) {
-            batchStartNs = nowNs;
-            requireNonNull(connection).append(timeEncoder).expectedArrivalNs(prober.computeArrivalNs(nowNs));
-        }
-    }
-
     private boolean hasReplayedDay() {
         SessionState state = server.getReplica().getStateMachine().findSession(account.session());
         return state != null && state.hasReplayedDay();
@@ -334,7 +327,7 @@ final class NativeLink implements ConnectionHandler {
         firstRequestId = state.getNextRequestId();
         state.forEachPendingRequest((request, firstLoginNumber) -> {
             if (Requests.isCancel(request.action())) {
-                send(request, Attributes.NONE, firstLoginNumber, 0);
+                send(request, Attributes.NONE, firstLoginNumber, 0, OrderLimits.NO_DEADLINE);
             } else {
                 lostOrders.add(request);
             }

@@ -10,6 +10,7 @@ import com.wakefield.wex.transport.ByteConnection;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.LinkProber;
 import com.wakefield.wex.transport.Timer;
+import com.wakefield.wex.transport.timing.PeerClock;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 
@@ -22,7 +23,7 @@ import java.util.function.Consumer;
  * uint8   type: data, probe, probe reply or heartbeat
  * uint16  payload length
  * uint16  queuedUs: how long the data, or the probe that is answered, has waited at the sender
- * int64   timeNs, on the primary's monotonic clock: when the data should arrive, or when the reply was sent
+ * int64   timeNs, on the primary's monotonic clock: when the data reached the proxy, or when the reply was sent
  * </pre>
  *
  * Frames need no authentication, because a sender can only add to the wait of its own orders, and is disconnected if it
@@ -39,7 +40,7 @@ final class ProxyLink implements LinkProber.Link {
     private static final long NO_TIME = Long.MAX_VALUE;
 
     /** Any stated time is limited to this age, so that differences cannot overflow. */
-    private static final long MAX_DELAY_NS = SECONDS.toNanos(1);
+    private static final long MAX_DELAY_NS = SECONDS.toNanos(60);
 
     /** Only a peer that sends probes without reading the replies exceeds this. */
     private static final int MAX_PENDING_BYTES = 4 << 20;
@@ -65,7 +66,7 @@ final class ProxyLink implements LinkProber.Link {
     private int silentIntervalCount;
     private int remainingLength;
     private long queuedNs;
-    private long expectedArrivalNs = NO_TIME;
+    private long proxyArrivalNs = NO_TIME;
     private long lastInputNs;
     private long nextProbeNs;
     /** A proxy waits for each reply, so one read has at most one probe. */
@@ -106,9 +107,14 @@ final class ProxyLink implements LinkProber.Link {
         prober.stop();
     }
 
-    /** Appends {@code bytes}, which have waited in this node for {@code waitNs}. */
-    void appendData(ByteBuffer bytes, long waitNs) {
-        long timeNs = prober.isStarting() ? NO_TIME : prober.computeArrivalNs(loop.getNowNs());
+    /** Appends {@code bytes}, which reached this node at {@code arrivalNs}. */
+    void appendData(ByteBuffer bytes, long arrivalNs) {
+        PeerClock primaryClock = prober.getPeerClock();
+        long timeNs = primaryClock.hasSample() ? primaryClock.toPeerTimeNs(arrivalNs) : NO_TIME;
+        // Without a time, the primary learns of a pause of this node only if that is stated as a wait.
+        long waitNs = primaryClock.hasSample()
+                ? loop.getRunningClock().measureSinceNs(arrivalNs)
+                : loop.getNowNs() - arrivalNs;
         int limit = bytes.limit();
         while (bytes.position() < limit) {
             int end = Math.min(limit, bytes.position() + MAX_PAYLOAD_LENGTH);
@@ -118,9 +124,14 @@ final class ProxyLink implements LinkProber.Link {
         }
     }
 
-    /** Returns since when the latest payload has waited: in proxies, on the link beyond its path delay, and here. */
+    /** Returns the earliest time at which the latest payload can have reached the proxy. */
     long getArrivalNs() {
-        return Math.min(arrivalEstimator.getArrivalNs(), expectedArrivalNs) - queuedNs;
+        return Math.min(arrivalEstimator.getArrivalNs() - queuedNs, proxyArrivalNs);
+    }
+
+    /** Returns the latest payload's wait in the proxy. */
+    long getQueuedNs() {
+        return queuedNs;
     }
 
     /** Consumes {@code input} apart from an incomplete header. An invalid header closes the connection. */
@@ -169,7 +180,7 @@ final class ProxyLink implements LinkProber.Link {
         if (type == DATA && length > 0) {
             remainingLength = length;
             queuedNs = waitNs;
-            expectedArrivalNs = Math.max(timeNs, loop.getNowNs() - MAX_DELAY_NS);
+            proxyArrivalNs = Math.max(timeNs, loop.getNowNs() - MAX_DELAY_NS);
         } else if (type == PROBE && acceptsProbe()) {
             hasReadProbe = true;
             nextProbeNs += MIN_PROBE_INTERVAL_NS;

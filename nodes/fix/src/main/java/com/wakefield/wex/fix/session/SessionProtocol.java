@@ -340,7 +340,7 @@ final class SessionProtocol {
         DirectBuffer input =
                 server.getRequestParser().parse(fields, account.session(), refusedTag, busy, isReplayed, logonTimeMs);
         server.getInputs().appendInput(input);
-        server.getAdmission().onRequestAppended(arrivalNs);
+        server.getAdmission().onRequestAppended(arrivalNs, transport.getWaitStartNs());
     }
 
     private void journalAlias(DirectBuffer input) {
@@ -357,7 +357,7 @@ final class SessionProtocol {
     private boolean refusesOrder(Fields fields, long msgSeqNum) {
         return precedesLogon(fields, msgSeqNum)
                 || !session.getLink().isLoggedIn()
-                || server.getAdmission().refusesOrder(arrivalNs, batchIndex);
+                || server.getAdmission().refusesOrder(arrivalNs, transport.getWaitStartNs(), batchIndex);
     }
 
     /** Such a message was lost with an earlier connection, perhaps in a node that has failed. */

@@ -18,14 +18,13 @@ import com.wakefield.wex.fix.state.SessionState;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.attribute.Attributes;
-import com.wakefield.wex.protocol.codec.AppendAckDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.transport.ArrivalEstimator;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.QueueDelayController;
 import com.wakefield.wex.transport.Socket;
 import com.wakefield.wex.transport.UnauthenticatedConnections;
+import com.wakefield.wex.transport.timing.OrderLimits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -55,7 +54,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     private final boolean followsLostJournal;
     private final InputWriter inputs;
     private final ShardLimits limits;
-    private final SaveMeter saveMeter = new SaveMeter();
+
     private final AdmissionControl admission;
     private final FixCounters counters;
     private final BlockLoader blockLoader;
@@ -84,7 +83,8 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
             StartingDay startingDay,
             long maxStateBytes,
             FixCounters counters,
-            BlockLoader blockLoader) {
+            BlockLoader blockLoader,
+            OrderLimits orderLimits) {
         FixState.Day day = startingDay.day();
         this.loop = loop;
         this.replica = replica;
@@ -94,7 +94,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
                 state.getDay().tradingDay() == 0 ? startingDay.followsLostJournal() : state.followsLostJournal();
         this.inputs = new InputWriter(replica);
         this.limits = new ShardLimits(state, maxStateBytes);
-        this.admission = new AdmissionControl(loop, replica, saveMeter);
+        this.admission = new AdmissionControl(loop, replica, orderLimits);
         this.requestParser =
                 new RequestParser(day.tradingDay(), symbol -> getDirectory().isListed(symbol));
         this.directory = directory;
@@ -124,8 +124,8 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     }
 
     /** Sends the messages of the entries that were just applied, and returns a work count. */
-    public int doWork(long nowNs) {
-        admission.poll(nowNs);
+    public int doWork() {
+        admission.poll();
         while (!expiredOrders.isEmpty()) {
             inputs.appendBusyReport(
                     (int) expiredOrders.pollLong(), expiredOrders.pollLong(), (int) expiredOrders.pollLong());
@@ -154,11 +154,6 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
             }
         }
         return backlogs;
-    }
-
-    /** See {@code ReplicaListener.onAppendAck}. */
-    public void onAppendAck(int peerIndex, AppendAckDecoder ack, long arrivalNs, long ownSyncNs) {
-        saveMeter.onAppendAck(peerIndex, ack, arrivalNs, ownSyncNs, loop.getNowNs());
     }
 
     /** Returns whether a backup is about to acknowledge an entry. */
@@ -201,15 +196,17 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     @Override
     public void onRequest(SessionState session, RequestDecoder request, Attributes attributes, int firstLoginNumber) {
         ActiveSession active = sessions.get(session.getSession());
-        long queuedNs = Requests.isCancel(request.action()) ? 0 : admission.measureSavedOrder();
-        int queuedUs = Requests.toQueuedUs(queuedNs);
-        if (queuedNs > QueueDelayController.MAX_QUEUED_NS) {
+        boolean isCancel = Requests.isCancel(request.action());
+        long waitNs = isCancel ? 0 : admission.measureSavedOrder();
+        long deadlineNs = admission.getSavedDeadlineNs();
+        long queuedNs = isCancel ? 0 : admission.admitSavedOrder(waitNs);
+        if (queuedNs > OrderLimits.MAX_QUEUED_NS) {
             expiredOrders.addLong(session.getSession());
             expiredOrders.addLong(request.requestId());
-            expiredOrders.addLong(queuedUs);
+            expiredOrders.addLong(Requests.toQueuedUs(queuedNs));
             counters.localBusyCount++;
         } else if (active != null) {
-            active.getLink().send(request, attributes, firstLoginNumber, queuedUs);
+            active.getLink().send(request, attributes, firstLoginNumber, Requests.toQueuedUs(waitNs), deadlineNs);
         }
     }
 

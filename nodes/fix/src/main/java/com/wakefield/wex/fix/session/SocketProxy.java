@@ -85,7 +85,7 @@ public final class SocketProxy {
     private final class MemberHandler implements ByteConnection.Handler {
         @Override
         public void onInput(ByteBuffer input) {
-            link.appendData(input, loop.getNowNs() - member.getArrivalNs());
+            link.appendData(input, member.getArrivalNs());
             primary.flush();
             updateReading();
         }

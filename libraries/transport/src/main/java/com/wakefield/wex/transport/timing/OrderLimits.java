@@ -1,0 +1,60 @@
+package com.wakefield.wex.transport.timing;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.MetricSink;
+
+/**
+ * The two limits of an enter or replace, on one node's clock. Its waits on all nodes' {@link RunningClock}s may sum to
+ * {@link #MAX_QUEUED_NS}. Its deadline is that plus {@code transit_allowance_ms} after it reached the exchange.
+ */
+public final class OrderLimits {
+    public static final long MAX_QUEUED_NS = MICROSECONDS.toNanos(MarketRules.MAX_QUEUED_US);
+
+    /** The {@code deadlineNs} of a message that states none. */
+    public static final long NO_DEADLINE = 0;
+
+    private final EventLoop loop;
+    private final RunningClock runningClock;
+    private final long maxDelayNs;
+    private long missedDeadlineCount;
+
+    public OrderLimits(EventLoop loop, int transitAllowanceMs) {
+        this.loop = loop;
+        this.runningClock = loop.getRunningClock();
+        this.maxDelayNs = MAX_QUEUED_NS + MILLISECONDS.toNanos(transitAllowanceMs);
+    }
+
+    /** Returns the time from an order's arrival to its deadline. */
+    public long getMaxDelayNs() {
+        return maxDelayNs;
+    }
+
+    /** Returns {@code earlierQueuedNs} plus the wait in this node since the monotonic time {@code waitStartNs}. */
+    public long measureWaitNs(long earlierQueuedNs, long waitStartNs) {
+        return earlierQueuedNs + runningClock.measureSinceNs(waitStartNs);
+    }
+
+    /**
+     * Returns the {@code queuedUs} of a request, in nanoseconds. Any delay beyond the allowance counts as a wait, so
+     * the result exceeds {@link #MAX_QUEUED_NS} exactly if one of the two limits is exceeded.
+     */
+    public long computeQueuedNs(long waitNs, long deadlineNs) {
+        return Math.max(waitNs, MAX_QUEUED_NS - (deadlineNs - loop.getNowNs()));
+    }
+
+    /** Call this for each order that this node refuses because of either limit. */
+    public void recordRefusal(long deadlineNs) {
+        missedDeadlineCount += loop.getNowNs() > deadlineNs ? 1 : 0;
+    }
+
+    public void collectMetrics(MetricSink sink) {
+        sink.addCounter(
+                "missed_deadlines",
+                "The orders that this node refused after 5 ms plus transit_allowance_ms.",
+                missedDeadlineCount);
+    }
+}

@@ -1,0 +1,57 @@
+package com.wakefield.wex.partition.admission;
+
+import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.QueueDelayController;
+
+/** Measures the queue behind a primary's sequencer: the entries that are journaled and not yet matched. */
+public final class BacklogMonitor {
+    private final EventLoop loop;
+    private final Replica<?> replica;
+
+    private final QueueDelayController entries;
+    private long endPosition;
+    private long matcherCaughtUpNs;
+
+    public BacklogMonitor(EventLoop loop, Replica<?> replica) {
+        this.loop = loop;
+        this.replica = replica;
+
+        // Heartbeats show whether the network has become slower while no entry was in flight.
+        this.entries =
+                new QueueDelayController(lastPathDelayNs -> Math.max(lastPathDelayNs, 2 * replica.getPeerDelayNs()));
+    }
+
+    public void onServingRoleChange() {
+        entries.clear();
+        endPosition = replica.getEndPosition();
+    }
+
+    /** Call this after applying entries. Returns whether gateways should hold their inputs. */
+    public boolean poll() {
+        if (replica.getServingRole() != ReplicaRole.PRIMARY) {
+            return false;
+        }
+        long runningNs = loop.getRunningClock().getNowNs();
+        if (replica.getEndPosition() > endPosition) {
+            endPosition = replica.getEndPosition();
+            entries.onSend(endPosition, runningNs);
+        }
+        entries.onAcknowledge(replica.getAppliedPosition(), runningNs - matcherCaughtUpNs, runningNs);
+        if (replica.getAppliedPosition() == replica.getSavedPosition()) {
+            matcherCaughtUpNs = runningNs;
+        }
+        return entries.isOverdue(runningNs) || !hasBackup();
+    }
+
+    /** Returns how much older the oldest unmatched entry is than on an idle partition. A new order waits as long. */
+    long getDelayNs() {
+        return entries.getQueueDelayNs(loop.getRunningClock().getNowNs());
+    }
+
+    /** Returns whether a backup can make the second copy. */
+    boolean hasBackup() {
+        return replica.hasBackup();
+    }
+}
