@@ -5,15 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.Reports;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -62,6 +71,34 @@ class SessionReportsTest {
                 .isEqualTo(LongStream.rangeClosed(sequences.get(0), REPORT_COUNT)
                         .boxed()
                         .toList());
+    }
+
+    @Test
+    void shouldStoreAFullBlockOfTheLongestReportsAndSnapshotItsLastOne() throws IOException {
+        Random random = new Random(1);
+        List<byte[]> frames = new ArrayList<>();
+        for (int count = 0; count < ReportBlock.CAPACITY; count++) {
+            byte[] frame = new byte[Reports.MAX_FRAME_LENGTH];
+            random.nextBytes(frame);
+            Frame.encode(encoder, new UnsafeBuffer(frame), 0, Attributes.MAX_REPORT_LENGTH);
+            openBlocks.addReport(1, Reports.decodeFrame(frame));
+            frames.add(frame);
+        }
+        openBlocks.sealBlock(1, this::appendRecord);
+        SessionReports reports = new SessionReports();
+        reports.setLastSealedReport(Reports.decodeFrame(frames.get(frames.size() - 1)));
+        ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+        reports.writeLastSealedReport(new DataOutputStream(snapshot));
+
+        List<byte[]> replayedFrames = new ArrayList<>();
+        ReportBlock.copyOf(records.get(0))
+                .decode(ReportBlock.createCodec(), replayed -> replayedFrames.add(Reports.copyFrame(replayed)));
+        SessionReports restored = new SessionReports();
+        restored.readLastSealedReport(new DataInputStream(new ByteArrayInputStream(snapshot.toByteArray())), true);
+
+        assertThat(records.get(0).getLength()).isLessThanOrEqualTo(LogRecord.MAX_LENGTH);
+        assertThat(replayedFrames).containsExactlyElementsOf(frames);
+        assertThat(Reports.copyFrame(restored.copyLastSealedReport())).isEqualTo(frames.get(frames.size() - 1));
     }
 
     /** Uses a record's index as its position. */

@@ -14,6 +14,8 @@ import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.checker.digest.Violations;
 import com.wakefield.wex.checker.history.MemoryHistory;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.attribute.Attribute;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestEncoder;
@@ -57,6 +59,30 @@ class OrderPromisesTest {
         assertThat(withJournals.omissions()).isEmpty();
         assertClean(alone);
         assertThat(alone.omissions()).singleElement().asString().contains("need the journals");
+    }
+
+    @Test
+    void shouldCatchAnAnswerWithAttributesThatItsOrderLacks() {
+        Report acceptance = run.journalRequest(run.sendOrder(BUYER, 1, 100)).get(0);
+
+        Attributes.NONE.withAccount("A").setAsPayload(acceptance.getEncoder());
+        run.deliverReport(acceptance);
+
+        assertViolates(run.checkWithoutJournals(), Promise.REQUEST_INTEGRITY);
+    }
+
+    @Test
+    void shouldCatchAFillThatNamesAnotherContraMemberThanTheJournal() {
+        run.processRequest(run.sendOrder(BUYER, 1, 100));
+        List<Report> reports = run.journalRequest(run.sendOrder(SELLER, 1, 100));
+
+        Attributes.NONE
+                .with(Attribute.CONTRA_MEMBER, "other")
+                .setAsPayload(reports.get(1).getEncoder());
+        reports.forEach(run::deliverReport);
+
+        assertThat(run.checkWithJournals().toString()).contains("contra_member=other");
+        assertThat(run.checkWithJournals().isClean()).isFalse();
     }
 
     @Test

@@ -9,8 +9,11 @@ import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.attribute.Attributes;
+import com.wakefield.wex.protocol.attribute.Capacity;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
 import com.wakefield.wex.transport.Endpoint;
@@ -24,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * Requests in about the real mix, plus every rare kind: the JVM discards compiled code that meets an untaken branch.
  */
 final class WarmUpTraffic implements WarmUpClients {
+    private static final int ATTRIBUTES_INTERVAL = 16;
+    private static final Attributes ATTRIBUTES =
+            Attributes.NONE.withCapacity(Capacity.AGENCY).withAccount("warm-up");
     private static final int RECENT_ORDER_COUNT = 1 << 15;
     private static final int LEVEL_COUNT = 64;
     private static final int OVERLOAD_BURST_SIZE = 10_000;
@@ -91,7 +97,9 @@ final class WarmUpTraffic implements WarmUpClients {
         int level = random.nextInt(-2, LEVEL_COUNT);
         int price = listing.getReferenceTickPrice()
                 + (side == Side.BUY ? -level : level) * Prices.getTickSize(listing.referencePrice());
-        session.enter(++orderId, symbol, side, drawQuantity(), price, level < -1 ? TimeInForce.IOC : TimeInForce.DAY);
+        TimeInForce timeInForce = level < -1 ? TimeInForce.IOC : TimeInForce.DAY;
+        Attributes attributes = orderId % ATTRIBUTES_INTERVAL == 0 ? ATTRIBUTES : Attributes.NONE;
+        session.enter(++orderId, symbol, side, drawQuantity(), price, timeInForce, OrderFlags.NONE, attributes);
         return new SentOrder(session, orderId, symbol, price);
     }
 
