@@ -320,6 +320,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [390](390-earlier-release-backup.md) | fixed | A backup from before the upgrade hides a loss |
 | [391](391-replay-behind-stalled-read.md) | fixed | Stalled reads of other sessions withhold reports that are in memory |
 | [392](392-login-copy-dated-late.md) | fixed | Over a slow link, an earlier login's copy is dated too late and replaces the last login |
+| [394](394-resume-with-a-foreign-sequence.md) | fixed | A subscriber that resumes with the previous day's sequences gets no books |
 | [397](397-resend-trades-late.md) | fixed | The library's resend of an order trades late |
 | [398](398-busy-precedes-its-mark.md) | fixed | A gateway dies between a BUSY and its mark |
 | [399](399-last-login-of-an-outage.md) | fixed | The last login of an outage is discarded |
@@ -328,4 +329,5 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [405](405-fix-logout-behind-a-gap.md) | fixed | A FIX Logout behind a gap gets no ResendRequest |
 | [406](406-fix-resent-session-message.md) | fixed | Resent FIX session messages are executed |
 | [410](410-cancel-by-latest-id.md) | fixed | A cancel by an order's latest ID gets NOT_OPEN |
+| [409](409-halt-shown-as-open.md) | fixed | After a cold start, the console shows a halted market as open |
 | [412](412-restart-stops-a-healthy-node.md) | fixed | `wex admin restart` stops a node that cannot start again |

@@ -8,6 +8,8 @@
     <enum name="SubscribeRejectReason" encodingType="uint8">
       <validValue name="UNKNOWN_SYMBOL">1</validValue>
       <validValue name="SUBSCRIPTION_LIMIT">2</validValue>
+      <validValue name="UNKNOWN_SEQUENCE" sinceVersion="4"
+        description="minSequence is of another day or history. The subscription starts with the current book.">3</validValue>
     </enum>
   </types>
 

@@ -48,12 +48,11 @@ export class ReplicaSet {
     return unreadyNodes.every((node) => node.isInMaintenance()) ? "maintenance" : "degraded";
   }
 
-  /** @returns {ClusterNode | undefined} the node that knows most of the replicated state, unless all are recovering or down */
+  /** @returns {ClusterNode | undefined} the node that knows most of the replicated state, unless none has applied its journal */
   findStateSource() {
-    const candidates = this.nodes.filter(
-      (node) => node.sample?.role !== "recovering" && node.getValue("journal_bytes"),
-    );
-    return this.findPrimary() ?? candidates.find((node) => node.isReady()) ?? candidates[0];
+    const candidates = this.nodes.filter((node) => node.getSeries("market_status").length > 0);
+    const primary = this.findPrimary();
+    return candidates.find((node) => node === primary) ?? candidates.find((node) => node.isReady()) ?? candidates[0];
   }
 
   /**

@@ -52,7 +52,7 @@ function describeMarket(cluster) {
 function getMarketStatus(partition) {
   const condition = partition.getCondition();
   const isServing = condition !== "unavailable" && condition !== "starting";
-  return isServing ? (partition.getStateLabels("market_status")[0] ?? "unavailable") : condition;
+  return isServing ? (partition.getStateLabels("market_status")[0] ?? "unknown") : condition;
 }
 
 /**

@@ -6,6 +6,7 @@ import com.wakefield.wex.cli.cluster.ClusterCommand;
 import com.wakefield.wex.cli.cluster.NodeCommand;
 import com.wakefield.wex.cli.journal.JournalCommand;
 import com.wakefield.wex.cli.order.OrderCommand;
+import com.wakefield.wex.config.Release;
 import com.wakefield.wex.load.LoadCommand;
 import com.wakefield.wex.load.SummaryCommand;
 import com.wakefield.wex.load.chaos.ChaosCommand;
@@ -28,10 +29,17 @@ import picocli.CommandLine.UnmatchedArgumentException;
 @Command(
         name = "wex",
         description = "The trading core of the Wakefield Equities Exchange.",
-        version = "wex 0.4.0",
+        versionProvider = Wex.VersionProvider.class,
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT)
 public final class Wex {
+    static final class VersionProvider implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"wex " + Release.VERSION};
+        }
+    }
+
     private Wex() {}
 
     public static void main(String[] arguments) {

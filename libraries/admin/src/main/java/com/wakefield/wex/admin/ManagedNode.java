@@ -27,6 +27,9 @@ public interface ManagedNode extends Node {
         return false;
     }
 
+    /** The trading day has ended, and this node's connections will close. */
+    default void onDayEnd() {}
+
     /**
      * Returns false while clients are reading the end of the trading day. The next day waits a few seconds for them.
      */

@@ -259,7 +259,7 @@ public record ClusterConfig(
 
     /** Describes two symbols, or two members, whose names differ only in case, if there are any. */
     public Optional<String> findCaseConflict() {
-        return Names.findCaseConflict("symbol", List.of(), listSymbols())
+        return Names.findSymbolConflict(List.of(), listSymbols())
                 .or(() -> Names.findCaseConflict(
                         "member", List.of(), getMemberRules().keySet()));
     }

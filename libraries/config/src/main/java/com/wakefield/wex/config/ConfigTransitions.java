@@ -33,7 +33,7 @@ final class ConfigTransitions {
         newConfig.getMemberRules().keySet().stream()
                 .filter(Predicate.not(oldConfig.getMemberRules()::containsKey))
                 .forEach(member -> Names.requireVisible("member", member));
-        Names.findCaseConflict("symbol", oldConfig.listSymbols(), newConfig.listSymbols())
+        Names.findSymbolConflict(oldConfig.listSymbols(), newConfig.listSymbols())
                 .or(() -> Names.findCaseConflict(
                         "member",
                         oldConfig.getMemberRules().keySet(),

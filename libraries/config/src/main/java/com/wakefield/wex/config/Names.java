@@ -43,6 +43,19 @@ public final class Names {
     }
 
     /**
+     * Like {@link #findCaseConflict}, but allows mixed case, in which lower-case letters are suffixes: {@code BCpC} is
+     * a preferred share of BC, and {@code BCPC} another company.
+     */
+    public static Optional<String> findSymbolConflict(Collection<String> existingSymbols, Collection<String> symbols) {
+        return findCaseConflict(
+                "symbol",
+                existingSymbols,
+                symbols.stream()
+                        .filter(symbol -> !symbol.matches("[A-Z].*[a-z].*"))
+                        .toList());
+    }
+
+    /**
      * Describes the first of {@code names} that is not in {@code existingNames} and differs from another only in case.
      */
     public static Optional<String> findCaseConflict(

@@ -10,6 +10,7 @@ import java.security.Signature;
 import java.security.SignatureException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -45,7 +46,7 @@ public final class ServiceTls {
     /** Returns a context that presents the certificate chain, after checking its dates and its private key. */
     public SSLContext createServerContext() {
         List<X509Certificate> chain = certificateFile.readCertificates();
-        requireValidNow(chain.get(0));
+        chain.forEach(this::requireValidNow);
         PublicKey publicKey = chain.get(0).getPublicKey();
         PrivateKey privateKey = privateKeyFile.readPrivateKey(publicKey.getAlgorithm());
         try {
@@ -120,8 +121,12 @@ public final class ServiceTls {
         }
     }
 
+    /** Returns the earliest expiry in the chain, since clients refuse it from then on. */
     public Instant readExpiryTime() {
-        return certificateFile.readCertificates().get(0).getNotAfter().toInstant();
+        return certificateFile.readCertificates().stream()
+                .map(certificate -> certificate.getNotAfter().toInstant())
+                .min(Comparator.naturalOrder())
+                .orElseThrow();
     }
 
     String formatKeys() {
@@ -136,7 +141,8 @@ public final class ServiceTls {
         Instant end = certificate.getNotAfter().toInstant();
         Instant now = Instant.now();
         if (now.isBefore(start) || now.isAfter(end)) {
-            throw certificateFile.createError("valid only from " + start + " to " + end);
+            throw certificateFile.createError("the certificate of " + certificate.getSubjectX500Principal()
+                    + " is valid only from " + start + " to " + end);
         }
     }
 

@@ -29,10 +29,8 @@ public final class SymbolsFile {
     public static List<Listing> read(Path file) {
         try (CsvReader csv = CsvReader.open(file, "symbol", "reference_price")) {
             List<Listing> listings = readRows(file, csv, () -> NodeConfig.NO_PARTITION);
-            Names.findCaseConflict(
-                            "symbol",
-                            List.of(),
-                            listings.stream().map(Listing::symbol).toList())
+            Names.findSymbolConflict(
+                            List.of(), listings.stream().map(Listing::symbol).toList())
                     .ifPresent(conflict -> {
                         throw new InputException(file, conflict);
                     });

@@ -49,10 +49,8 @@ public record TlsSettings(Map<Service, ServiceTls> services) {
 
     /** Returns the address of {@code path} on the HTTP port of {@code node}. */
     public URI getHttpUri(NodeConfig node, String path) {
-        String host = node.host().contains(":") ? "[" + node.host() + "]" : node.host();
         String scheme = isEnabled(Service.HTTP) ? "https" : "http";
-        return URI.create(
-                scheme + "://" + host + ":" + node.getEndpoint(Service.HTTP).port() + path);
+        return URI.create(scheme + "://" + node.getEndpoint(Service.HTTP) + path);
     }
 
     static TlsSettings read(TomlSection table) {

@@ -105,6 +105,13 @@ class SymbolsFileTest {
     }
 
     @Test
+    void shouldAcceptASymbolWhoseLowerCaseLetterIsASuffix() throws IOException {
+        assertThat(readText("symbol,reference_price\nBCPC,1\nBCpC,1\n"))
+                .extracting(Listing::symbol)
+                .containsExactly("BCPC", "BCpC");
+    }
+
+    @Test
     void shouldRefuseSymbolsThatDifferOnlyInCase() {
         assertThatThrownBy(() -> readText("symbol,reference_price\nNEWCO,1\nBACpB,1\nnewco,1\n"))
                 .hasMessageContaining("symbol newco differs from symbol NEWCO only in case");

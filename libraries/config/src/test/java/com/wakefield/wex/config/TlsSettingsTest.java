@@ -8,7 +8,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import javax.net.ssl.SSLContext;
@@ -83,6 +86,24 @@ class TlsSettingsTest {
         assertRefused(expiredCertificate.certificateFile(), validKey, CERTIFICATE_LINE, "valid only from");
         assertRefused(validCertificate, validCertificate, PRIVATE_KEY_LINE, "no BEGIN PRIVATE KEY block");
         assertRefused(validCertificate, expiredCertificate.privateKeyFile(), PRIVATE_KEY_LINE, "not the key of");
+    }
+
+    @Test
+    void shouldJudgeAChainByEachOfItsCertificates() throws IOException {
+        TestCertificate expiringCertificate = TestCertificate.generate(directory, "-startdate", "-27d");
+        TlsSettings tls = readSettings(
+                new TestCertificate(writeChain(expiringCertificate), certificate.privateKeyFile()).formatTable("http"));
+
+        assertThat(tls.services().get(Service.HTTP).readExpiryTime())
+                .isBetween(Instant.now().plus(Duration.ofDays(2)), Instant.now().plus(Duration.ofDays(4)));
+        assertRefused(
+                writeChain(expiredCertificate), certificate.privateKeyFile(), CERTIFICATE_LINE, "valid only from");
+    }
+
+    private static Path writeChain(TestCertificate intermediate) throws IOException {
+        return Files.writeString(
+                Files.createTempFile(directory, "chain", ".pem"),
+                Files.readString(certificate.certificateFile()) + Files.readString(intermediate.certificateFile()));
     }
 
     private static void assertRefused(Path certificateFile, Path keyFile, int expectedLine, String expectedCause) {

@@ -11,14 +11,14 @@ public record Endpoint(String host, int port) {
         }
     }
 
-    /** Parses {@code host:port}. */
+    /** Parses {@code host:port}. An IPv6 address may be in brackets. */
     public static Endpoint parse(String text) {
         int separatorIndex = text.lastIndexOf(':');
         String port = text.substring(separatorIndex + 1);
         if (separatorIndex < 0 || !port.matches("\\d{1,5}")) {
             throw new IllegalArgumentException("endpoint '" + text + "' must have the form host:port");
         }
-        return new Endpoint(text.substring(0, separatorIndex), Integer.parseInt(port));
+        return new Endpoint(text.substring(0, separatorIndex).replaceFirst("^\\[(.*)]$", "$1"), Integer.parseInt(port));
     }
 
     /** Returns whether {@code host} is a name or address of the loopback interface. */
@@ -28,6 +28,6 @@ public record Endpoint(String host, int port) {
 
     @Override
     public String toString() {
-        return host + ":" + port;
+        return (host.contains(":") ? "[" + host + "]" : host) + ":" + port;
     }
 }

@@ -25,6 +25,7 @@ import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.FeedPingDecoder;
 import com.wakefield.wex.protocol.codec.FeedPongDecoder;
 import com.wakefield.wex.protocol.codec.FeedPongEncoder;
+import com.wakefield.wex.protocol.codec.FeedStatusEncoder;
 import com.wakefield.wex.protocol.codec.OpenFeedDecoder;
 import com.wakefield.wex.protocol.codec.OpenRelayLinkDecoder;
 import com.wakefield.wex.protocol.codec.SubscribeBookDecoder;
@@ -278,7 +279,12 @@ final class BinaryFeedServer implements Acceptor {
 
         @Override
         public void sendRejection(long symbol, SubscribeRejectReason reason) {
-            connection.append(new SubscribeRejectedEncoder()).symbol(symbol).reason(reason);
+            // An earlier version cannot decode that reason. Its library refuses the older book, and keeps its own as
+            // stale.
+            if (reason != SubscribeRejectReason.UNKNOWN_SEQUENCE
+                    || connection.getProtocolVersion() >= FeedStatusEncoder.lagMsSinceVersion()) {
+                connection.append(new SubscribeRejectedEncoder()).symbol(symbol).reason(reason);
+            }
             checkOutputQuota();
         }
 

@@ -114,6 +114,11 @@ public final class RelayNode implements ManagedNode {
     }
 
     @Override
+    public void onDayEnd() {
+        webSocketServer.endDay();
+    }
+
+    @Override
     public boolean isDrained() {
         return drain.hasFinished();
     }

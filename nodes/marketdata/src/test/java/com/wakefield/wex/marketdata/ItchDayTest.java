@@ -9,6 +9,7 @@ import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.config.MarketCommand;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.protocol.ControlInputs;
+import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.ReservedCommandIds;
 import com.wakefield.wex.protocol.Symbols;
@@ -45,14 +46,14 @@ class ItchDayTest {
     @Test
     void shouldAnnounceEachEventOfALaterDayOnce() {
         startDay(ProtocolVersion.CURRENT, CLOSE);
-        assertThat(describeEvents(reader)).isEqualTo("OS" + "R".repeat(SYMBOL_COUNT));
+        assertThat(describeEvents(reader)).isEqualTo("O" + "R".repeat(SYMBOL_COUNT));
 
         appendInputs(OPEN, OPEN);
         feed.partition.enterOrder(TestClusters.ACME, Side.BUY, 100, 100_000);
         appendInputs(CLOSE, CLOSE, END_OF_DAY);
 
         assertThat(describeEvents(reader))
-                .isEqualTo("OS" + "R".repeat(SYMBOL_COUNT) + "t".repeat(SYMBOL_COUNT) + "QAMDEC");
+                .isEqualTo("O" + "R".repeat(SYMBOL_COUNT) + "t".repeat(SYMBOL_COUNT) + "SQAMDEC");
         assertThat(reader.packets).last().isEqualTo("Z");
         feed.runFor(3_000);
         assertThat(reader.connection.isClosed()).isTrue();
@@ -147,7 +148,7 @@ class ItchDayTest {
     void shouldOpenTheFirstDayAfterItsDirectory() {
         startDay(ProtocolVersion.CURRENT, OPEN);
 
-        assertThat(describeEvents(reader)).isEqualTo("OS" + "R".repeat(SYMBOL_COUNT) + "t".repeat(SYMBOL_COUNT) + "Q");
+        assertThat(describeEvents(reader)).isEqualTo("O" + "R".repeat(SYMBOL_COUNT) + "t".repeat(SYMBOL_COUNT) + "SQ");
     }
 
     @Test
@@ -162,13 +163,13 @@ class ItchDayTest {
                 OPEN,
                 ControlInputs.encodeHalt(TestClusters.SYMBOLS.get(0), false));
 
-        assertThat(describeEvents(reader)).endsWith("Rhh" + "t".repeat(SYMBOL_COUNT - 1) + "Qt");
+        assertThat(describeEvents(reader)).endsWith("Rhh" + "t".repeat(SYMBOL_COUNT - 1) + "SQt");
     }
 
     @Test
     void shouldSummarizeTheDayInASnapshot() {
         startDay(ProtocolVersion.CURRENT, CLOSE);
-        assertThat(describeSnapshot()).isEqualTo("OS" + "R".repeat(SYMBOL_COUNT) + "G");
+        assertThat(describeSnapshot()).isEqualTo("O" + "R".repeat(SYMBOL_COUNT) + "G");
 
         appendInputs(OPEN, ControlInputs.encodeHalt(TestClusters.SYMBOLS.get(0), true), CLOSE);
 
@@ -214,6 +215,36 @@ class ItchDayTest {
                 .isEqualTo("OSQ" + "Rt".repeat(SYMBOL_COUNT) + halts + "M" + "t".repeat(SYMBOL_COUNT) + "Q" + halts
                         + "MEC");
         assertThat(getLastTimeOfDay()).isEqualTo("14:30");
+    }
+
+    @Test
+    void shouldStartSystemHoursAtOnceOnADayThatTheThirdVersionStarted() {
+        startDay(3, CLOSE);
+
+        appendInputs(OPEN);
+
+        assertThat(describeEvents(reader)).isEqualTo("OS" + "R".repeat(SYMBOL_COUNT) + "t".repeat(SYMBOL_COUNT) + "Q");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4,250.00,100", "4,250.01,40", "4,1000,40", "4,1000.01,10", "4,10000,10", "4,10000.01,1", "3,20000,100"
+    })
+    void shouldStateTheRoundLotOfTheListingPrice(int version, String price, int expectedLot) {
+        startDay(version, OPEN);
+        appendInputs(ControlInputs.encodeSymbolRules(Symbols.encode("NEW"), Prices.parse(price), 0));
+        feed.tradeFor(1_000);
+        feed.getProcess(PUBLISHER).crash();
+        feed.startNode(PUBLISHER);
+        feed.waitUntil(feed.getNode(PUBLISHER)::isReady);
+        SoupReader snapshot = SoupReader.logIn(feed, PUBLISHER, Service.GLIMPSE, 1);
+        feed.runFor(20);
+
+        for (SoupReader source : List.of(reader, snapshot)) {
+            assertThat(source.getMessages())
+                    .filteredOn(message -> message.startsWith("R") && message.startsWith("NEW ", 11))
+                    .extracting(message -> ISO_8859_1.encode(message).getInt(21))
+                    .containsExactly(expectedLot);
+        }
     }
 
     @Test

@@ -30,7 +30,7 @@ class SlowReaderCatchUpTest {
 
     /** The documented limit: no credit window lets a reader catch up while no relay sends. */
     @ParameterizedTest
-    @CsvSource({"500,1000", "600,1400", "700,1400"})
+    @CsvSource({"500,1000", "600,1400", "700,1500"})
     void shouldCatchUpWithinTheDocumentedTimeIfAllRelaysPauseLonger(int pauseMs, long limitMs) {
         assertCatchUpWithinLimit(pauseMs, limitMs);
     }

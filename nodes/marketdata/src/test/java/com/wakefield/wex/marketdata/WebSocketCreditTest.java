@@ -8,6 +8,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clients that do not answer every ping, as RFC 6455 section 5.5.3 allows. */
@@ -23,11 +24,11 @@ class WebSocketCreditTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void shouldCatchUpAClientThatAnswersOneOfThePingsOfEachRead(boolean answersFirst) {
+    @CsvSource({"false,true", "true,true", "true,false"})
+    void shouldCatchUpAClientThatAnswersOneOfThePingsOfEachRead(boolean answersFirst, boolean echoesPayload) {
         for (int elapsedMs = 0; elapsedMs < 1_000; elapsedMs += 100) {
             feed.tradeFor(100);
-            browser.readAndAnswerPings();
+            browser.readFrames().forEach(ping -> browser.sendPong(echoesPayload ? ping : ""));
         }
         feed.tradeFor(1_000);
         feed.runFor(5_000);
@@ -35,7 +36,7 @@ class WebSocketCreditTest {
         for (int elapsedMs = 0; elapsedMs < 1_000; elapsedMs += 10) {
             List<String> pings = browser.readFrames();
             if (!pings.isEmpty()) {
-                browser.sendPong(pings.get(answersFirst ? 0 : pings.size() - 1));
+                browser.sendPong(echoesPayload ? pings.get(answersFirst ? 0 : pings.size() - 1) : "");
             }
             feed.runFor(10);
         }

@@ -211,6 +211,28 @@ class WebSocketFeedTest {
     }
 
     @Test
+    void shouldNameItsVersionToAClientOfAnother() throws Exception {
+        String request = formatUpgrade("").replace("Version: 13", "Version: 8");
+
+        assertThat(exchangeText(scheme.equals("wss"), request))
+                .containsPattern("^HTTP/1.. 426 ")
+                .containsIgnoringCase("Sec-WebSocket-Version: 13\r\n");
+    }
+
+    @Test
+    void shouldCloseWithACodeForRetryingAtADrainAndAtTheEndOfTheDay() {
+        Client endedClient = new Client(LOGIN);
+        endedClient.waitForMessage("logged_in");
+        relayNode.onDayEnd();
+        assertThat(endedClient.waitForMessage("closed")).isEqualTo("closed 1001");
+
+        Client drainedClient = new Client(LOGIN);
+        drainedClient.waitForMessage("logged_in");
+        relayNode.startDrain();
+        assertThat(drainedClient.waitForMessage("closed")).isEqualTo("closed 1012");
+    }
+
+    @Test
     void shouldCloseAConnectionThatSendsNeitherTlsNorHttp() throws Exception {
         Client healthy = new Client(LOGIN, SUBSCRIBE);
 

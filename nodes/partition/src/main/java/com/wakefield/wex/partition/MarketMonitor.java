@@ -5,6 +5,7 @@ import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.matching.OrderBook;
 import com.wakefield.wex.partition.MarketOperations.AuditRecord;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.EventRecorder.Kind;
@@ -34,6 +35,7 @@ final class MarketMonitor {
     private final EventLoop loop;
     private final Replica<PartitionState> replica;
     private final List<String> haltedSymbols = new ArrayList<>();
+    private final long startEndPosition;
     private int recordedCommandCount;
     /** Only commands halt symbols, so the pass over all books is repeated only after a command. */
     private boolean haltedSymbolsOutdated;
@@ -41,6 +43,7 @@ final class MarketMonitor {
     MarketMonitor(EventLoop loop, Replica<PartitionState> replica) {
         this.loop = loop;
         this.replica = replica;
+        this.startEndPosition = replica.getEndPosition();
     }
 
     /** Records the commands that were applied since the previous call, each with the time of its journal entry. */
@@ -52,7 +55,12 @@ final class MarketMonitor {
         }
     }
 
+    /** Reports nothing until the matcher has applied the journal that the replica started with, which may halt it. */
     void collectMetrics(MetricSink sink) {
+        if (replica.getServingRole() == ReplicaRole.RECOVERING
+                || replica.getAppliedPosition() < Math.min(startEndPosition, replica.getEndPosition())) {
+            return;
+        }
         MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
         String status = EnumNames.format(engine.getMarketStatus());
         sink.addGauge("market_status", "1 for the partition's market status.", 1, "status", status);

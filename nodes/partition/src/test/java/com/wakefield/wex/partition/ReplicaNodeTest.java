@@ -17,6 +17,7 @@ import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportsSkippedDecoder;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.testsupport.RecordedMetrics;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.testsupport.Simulation;
@@ -29,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,6 +66,24 @@ class ReplicaNodeTest {
         waitUntilReady();
 
         assertThat(replayReports(backup, 6000)).isEqualTo(liveReports);
+    }
+
+    @Test
+    void shouldReportNoMarketStatusBeforeItHasAppliedItsJournal() {
+        enterOrders(10);
+        long endPosition =
+                nodes.get(findReplica(Node.Role.PRIMARY)).getReplica().getEndPosition();
+        processes.values().forEach(SimulatedProcess::crash);
+        replicas.forEach(this::startReplica);
+        Predicate<ReplicaNode> hasStatus = node ->
+                RecordedMetrics.collectFrom(node).keySet().stream().anyMatch(name -> name.startsWith("market_status"));
+
+        waitUntil(() -> {
+            assertThat(nodes.values())
+                    .filteredOn(hasStatus)
+                    .allMatch(node -> node.getReplica().getAppliedPosition() >= endPosition);
+            return nodes.values().stream().allMatch(hasStatus);
+        });
     }
 
     @Test

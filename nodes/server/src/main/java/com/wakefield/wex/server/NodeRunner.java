@@ -186,6 +186,9 @@ final class NodeRunner {
                 },
                 spinNs);
         platform.setDispatchListener(() -> {});
+        if (hasEnded) {
+            node.onDayEnd();
+        }
     }
 
     private void startServices(ManagedNode node, OperationRegistry registry, ArchiveLink archiveLink) {

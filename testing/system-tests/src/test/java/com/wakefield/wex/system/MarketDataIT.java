@@ -106,7 +106,7 @@ class MarketDataIT extends SystemTestBase {
         runWex("admin next-day --dir D " + firstDay.plusDays(1));
         try (ItchReader reader = new ItchReader(credentials)) {
             reader.logIn(endpoint);
-            readUntil(reader, endpoint, () -> reader.getEventCodes().equals("OS"));
+            readUntil(reader, endpoint, () -> reader.getEventCodes().equals("O"));
 
             ZoneId zone = ZoneId.of("America/New_York");
             Instant beforeOpen = Instant.now();

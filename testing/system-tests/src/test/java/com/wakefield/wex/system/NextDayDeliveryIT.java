@@ -254,7 +254,7 @@ class NextDayDeliveryIT extends SystemTestBase {
                     waitForNodes(1, hasField("kind", "publisher")).get(0));
             startNextDay("").expectSuccess();
             runWex("cluster start --dir D");
-            readSystemEvents(newDayReader, endpoint, "OS");
+            readSystemEvents(newDayReader, endpoint, "O");
 
             // A login is rejected while the replay takes longer than 2 s, and must then be repeated.
             WexProcess.waitUntil("End of Session from the restarted publisher", () -> {

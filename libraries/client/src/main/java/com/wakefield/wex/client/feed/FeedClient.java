@@ -10,6 +10,7 @@ import com.wakefield.wex.protocol.codec.BookUpdateDecoder;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.OpenFeedEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeBookEncoder;
+import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
 import com.wakefield.wex.protocol.codec.SubscribeRejectedDecoder;
 import com.wakefield.wex.protocol.codec.UnsubscribeBookEncoder;
 import com.wakefield.wex.protocol.codec.UpdateTimeDecoder;
@@ -25,8 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the books of the subscribed symbols current, through any one of a list of relays. It fails over by itself,
- * marks books as stale meanwhile, and never lets a book's sequence decrease. Use it only on its event loop's thread;
- * thousands of clients can share one loop.
+ * marks books as stale meanwhile, and never lets a book's sequence decrease without
+ * {@link FeedListener#onSubscribeRejected}. Use it only on its event loop's thread; thousands of clients can share one
+ * loop.
  */
 public final class FeedClient implements AutoCloseable {
     /** Up to this many books are all prefetched when a read has an update, because most of them usually follow. */
@@ -236,6 +238,12 @@ public final class FeedClient implements AutoCloseable {
     }
 
     private void onRejected(SubscribeRejectedDecoder rejected) {
+        Subscription subscription = subscriptions.get(rejected.symbol());
+        if (subscription != null && rejected.reason() == SubscribeRejectReason.UNKNOWN_SEQUENCE) {
+            markStale(subscription);
+            subscription.hasImage = false;
+            subscription.book.setLastEvent(0, 0);
+        }
         if (subscribedToAll || subscriptions.containsKey(rejected.symbol())) {
             listener.onSubscribeRejected(rejected.symbol(), rejected.reason());
         }

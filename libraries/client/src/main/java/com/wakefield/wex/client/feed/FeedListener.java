@@ -18,7 +18,8 @@ public interface FeedListener {
 
     /**
      * The server refused the subscription to {@code symbol}. The client tries again on its next server. An unknown
-     * symbol's books start to arrive if it is listed later.
+     * symbol's books start to arrive if it is listed later. {@code UNKNOWN_SEQUENCE} means that the client's book is of
+     * a history that the exchange has lost; the current book follows, with a lower sequence.
      */
     default void onSubscribeRejected(long symbol, SubscribeRejectReason reason) {}
 

@@ -12,6 +12,8 @@ import com.wakefield.wex.protocol.codec.BooleanType;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.FeedStatusEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeBookDecoder;
+import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
+import com.wakefield.wex.protocol.codec.SubscribeRejectedEncoder;
 import com.wakefield.wex.protocol.codec.UpdateTimeEncoder;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.testsupport.Simulation;
@@ -41,16 +43,7 @@ class FeedClientTest implements Acceptor, ConnectionHandler {
 
     @Test
     void shouldResynchronizeOnlyTheSymbolOfADamagedUpdate() {
-        Endpoint endpoint = new Endpoint("relay", 1);
-        server.getLoop().listen(endpoint, ConnectionOptions.INTERNAL, this);
-        FeedOptions options = new FeedOptions(
-                List.of(endpoint), new Credentials("feed-1", "password"), TRADING_DAY, new Conflation(10, 0));
-        FeedClient client =
-                new FeedClient(simulation.startProcess("subscriber").getLoop(), options, (book, changedSinceNs) -> {});
-        client.subscribe(PENNY);
-        client.subscribe(COSTLY);
-        simulation.runUntil(() -> requests.size() == 2, Duration.ofSeconds(1));
-        requests.clear();
+        FeedClient client = startClient();
         sendImage(PENNY, 7, 1, 0);
         sendImage(COSTLY, 7, Prices.MAX_PRICE, 0);
         assertThat(requests).isEmpty();
@@ -63,6 +56,37 @@ class FeedClientTest implements Acceptor, ConnectionHandler {
         assertThat(client.findBook(COSTLY).getSequence()).isEqualTo(7);
         sendImage(COSTLY, 8, Prices.MAX_PRICE, 0);
         assertThat(client.findBook(COSTLY).isStale()).isFalse();
+    }
+
+    @Test
+    void shouldAcceptALowerSequenceOnlyAfterTheServerHasRejectedItsOwn() {
+        FeedClient client = startClient();
+        sendImage(PENNY, 7, 1, 0);
+        sendImage(PENNY, 3, 1, 0);
+        assertThat(client.findBook(PENNY).getSequence()).isEqualTo(7);
+
+        server.execute(() -> connection
+                .append(new SubscribeRejectedEncoder())
+                .symbol(PENNY)
+                .reason(SubscribeRejectReason.UNKNOWN_SEQUENCE));
+        sendImage(PENNY, 3, 1, 0);
+
+        assertThat(client.findBook(PENNY).getSequence()).isEqualTo(3);
+        assertThat(client.findBook(PENNY).isStale()).isFalse();
+    }
+
+    private FeedClient startClient() {
+        Endpoint endpoint = new Endpoint("relay", 1);
+        server.getLoop().listen(endpoint, ConnectionOptions.INTERNAL, this);
+        FeedOptions options = new FeedOptions(
+                List.of(endpoint), new Credentials("feed-1", "password"), TRADING_DAY, new Conflation(10, 0));
+        FeedClient client =
+                new FeedClient(simulation.startProcess("subscriber").getLoop(), options, (book, changedSinceNs) -> {});
+        client.subscribe(PENNY);
+        client.subscribe(COSTLY);
+        simulation.runUntil(() -> requests.size() == 2, Duration.ofSeconds(1));
+        requests.clear();
+        return client;
     }
 
     private void sendImage(long symbol, long sequence, int price, int flippedBits) {

@@ -63,6 +63,12 @@ public final class BookRecords {
         return wordIndex == STATE_WORD && overdueTopics.get(topicIndex) ? word | STALE_BIT : word;
     }
 
+    /** Returns whether readers get the book as stale. */
+    boolean isStale(int topicIndex) {
+        return isStaleMark(STATE_WORD, getPublishedWord(topicIndex, STATE_WORD));
+    }
+
+    /** Returns whether the source has marked the book. */
     public boolean hasStaleMark(int topicIndex) {
         return isStaleMark(STATE_WORD, getWord(topicIndex, STATE_WORD));
     }

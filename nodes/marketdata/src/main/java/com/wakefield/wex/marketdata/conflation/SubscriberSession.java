@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.Conflation;
 import com.wakefield.wex.client.feed.PartitionSet;
+import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
 import java.util.stream.IntStream;
@@ -26,6 +27,11 @@ public final class SubscriberSession {
 
     private static final long MIN_SLOW_ROUND_SPACING_NS = MILLISECONDS.toNanos(150);
 
+    /** Above the delays that a confirmation leaves out: a backup's behind its primary, and those through a sibling. */
+    private static final long MAX_UNCOUNTED_AGE_NS = MILLISECONDS.toNanos(3_000);
+
+    private static final long SEQUENCE_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(250);
+
     private final EventLoop loop;
     private final Conflator conflator;
     private final BookTopics topics;
@@ -35,6 +41,7 @@ public final class SubscriberSession {
     private final int depth;
     private final boolean defersBacklog;
     private final Timer imageTimer;
+    private final Timer sequenceTimer;
     private final RoundScheduler.AccountGroup roundGroup;
     private final CreditWindow window;
     private final SubscriptionTable subscriptions = new SubscriptionTable();
@@ -46,6 +53,7 @@ public final class SubscriberSession {
     private int nextRow;
     private int roundRemainingCount;
     private long lastRoundNs;
+    private long lastMinSequenceNs;
     private boolean imageScanDue;
     private boolean ranRoundEarly;
 
@@ -74,6 +82,7 @@ public final class SubscriberSession {
         this.window = new CreditWindow(conflation.intervalMs());
         this.requests = new SubscriptionRequests(conflator, this, sink, reservation);
         this.imageTimer = loop.createTimer(this::continueRound);
+        this.sequenceTimer = loop.createTimer(this::scheduleImageScan);
         this.roundGroup = conflator.getScheduler().addSession(this, reservation.getUsername(), conflation.intervalMs());
     }
 
@@ -146,6 +155,7 @@ public final class SubscriberSession {
         roundGroup.removeSession(this);
         conflator.cancelWaits(this);
         imageTimer.cancel();
+        sequenceTimer.cancel();
     }
 
     int getSubscriptionCount() {
@@ -160,6 +170,9 @@ public final class SubscriberSession {
     void setSubscription(int topicIndex, long minSequence) {
         int row = subscriptions.findRow(topicIndex);
         subscriptions.requireImage(row == NO_ROW ? subscriptions.addRow(topicIndex) : row, minSequence);
+        if (minSequence > 0) {
+            lastMinSequenceNs = loop.getNowNs();
+        }
         scheduleImageScan();
         if (row == NO_ROW) {
             partitions = null;
@@ -283,12 +296,33 @@ public final class SubscriberSession {
 
     private void addImageOrWait(int row) {
         int topicIndex = subscriptions.getTopicIndex(row);
-        if (isAvailable(topicIndex)
-                && topics.getRecords().getSequence(topicIndex) >= subscriptions.getMinSequence(row)) {
+        if (isAvailable(topicIndex) && (hasReachedMinSequence(row) || tryRejectMinSequence(row))) {
             batch.addBook(row, topicIndex);
         } else {
             conflator.waitForChange(this, topicIndex);
         }
+    }
+
+    private boolean hasReachedMinSequence(int row) {
+        return topics.getRecords().getSequence(subscriptions.getTopicIndex(row)) >= subscriptions.getMinSequence(row);
+    }
+
+    /**
+     * The subscriber had its book before it asked. If a book that is confirmed after that has a lower sequence, the
+     * subscriber's is of another day or of a history that was lost, and waiting would not help.
+     */
+    private boolean tryRejectMinSequence(int row) {
+        int topicIndex = subscriptions.getTopicIndex(row);
+        if (topics.getRecords().isStale(topicIndex)) {
+            return false;
+        }
+        if (sourceConfirmedNs < lastMinSequenceNs + MAX_UNCOUNTED_AGE_NS) {
+            sequenceTimer.schedule(SEQUENCE_CHECK_INTERVAL_NS);
+            return false;
+        }
+        subscriptions.requireImage(row, 0);
+        sink.sendRejection(topics.getSymbol(topicIndex), SubscribeRejectReason.UNKNOWN_SEQUENCE);
+        return true;
     }
 
     private boolean isAvailable(int topicIndex) {

@@ -20,10 +20,16 @@ final class DayAnnouncer {
     private static final char TRADING = 'T';
     private static final char UNANNOUNCED = '-';
 
+    private static final int STANDARD_ROUND_LOT = 100;
+    private static final int PRICE_UNITS_PER_DOLLAR = 10_000;
+
     private final MatchingEngine engine;
     private final ItchEncoder encoder;
     /** By listing index, the state in the last trading action. The books can differ from it after the close. */
     private final StringBuilder tradingStates;
+
+    /** By listing index, the round lot as a character. It is fixed at the listing, unlike the reference price. */
+    private final StringBuilder roundLots;
 
     private DayState state;
     private int announcedBookCount;
@@ -34,6 +40,7 @@ final class DayAnnouncer {
         this.encoder = encoder;
         this.state = start.getDayState();
         this.tradingStates = new StringBuilder(start.getTradingStates());
+        this.roundLots = new StringBuilder(start.getRoundLots());
         this.announcedBookCount = engine.getBooks().size();
     }
 
@@ -43,6 +50,10 @@ final class DayAnnouncer {
 
     String getTradingStates() {
         return tradingStates.toString();
+    }
+
+    String getRoundLots() {
+        return roundLots.toString();
     }
 
     /** Sets the time of the following messages. */
@@ -65,7 +76,10 @@ final class DayAnnouncer {
         }
         while (announcedBookCount < engine.getBooks().size()) {
             OrderBook book = engine.getBooks().get(announcedBookCount++);
-            encoder.writeDirectory(book);
+            if (state.hasRoundLots()) {
+                roundLots.append((char) computeRoundLot(book.getReferencePrice()));
+            }
+            encoder.writeDirectory(book, getRoundLot(book));
             onStatusChanged(book);
         }
     }
@@ -85,9 +99,9 @@ final class DayAnnouncer {
 
     /** Writes what a snapshot has before its orders. */
     void writeSummary(ItchEncoder target) {
-        target.writeSystemEvents(state.phase().getEventCodes());
+        target.writeSystemEvents(state.getEventCodes());
         for (OrderBook book : engine.getBooks()) {
-            target.writeDirectory(book);
+            target.writeDirectory(book, getRoundLot(book));
             int index = book.getListingIndex();
             if (index < tradingStates.length() && tradingStates.charAt(index) != UNANNOUNCED) {
                 target.writeTradingAction(book, tradingStates.charAt(index) == HALTED);
@@ -99,9 +113,12 @@ final class DayAnnouncer {
         if (state.phase() == Phase.NOT_STARTED) {
             boolean isFirstVersion = input.getVersion() == 1;
             Phase phase = isFirstVersion ? Phase.OPEN : Phase.PRE_OPEN;
-            state = new DayState(phase, isFirstVersion, UtcOffsets.decode(input.decode(new StartDayInputDecoder())));
+            int version = isFirstVersion || input.getVersion() >= DayState.ROUND_LOT_VERSION
+                    ? input.getVersion()
+                    : DayState.SECOND_VERSION;
+            state = new DayState(phase, version, UtcOffsets.decode(input.decode(new StartDayInputDecoder())));
             setTimestamp(timestampNs);
-            encoder.writeSystemEvents(phase.getEventCodes());
+            encoder.writeSystemEvents(state.getEventCodes());
         }
     }
 
@@ -114,7 +131,7 @@ final class DayAnnouncer {
             if (!state.isFirstVersion()) {
                 engine.getBooks().forEach(this::announceTradingState);
             }
-            enterPhase(Phase.OPEN, "Q");
+            enterPhase(Phase.OPEN, state.hasSystemHours() ? "Q" : "SQ");
         }
     }
 
@@ -135,6 +152,21 @@ final class DayAnnouncer {
         }
         tradingStates.setCharAt(book.getListingIndex(), isHalted(book) ? HALTED : TRADING);
         encoder.writeTradingAction(book, isHalted(book));
+    }
+
+    private int getRoundLot(OrderBook book) {
+        return state.hasRoundLots() ? roundLots.charAt(book.getListingIndex()) : STANDARD_ROUND_LOT;
+    }
+
+    /** The tiers of Regulation NMS, which has applied them since November 2025. */
+    static int computeRoundLot(int price) {
+        if (price > 10_000 * PRICE_UNITS_PER_DOLLAR) {
+            return 1;
+        }
+        if (price > 1_000 * PRICE_UNITS_PER_DOLLAR) {
+            return 10;
+        }
+        return price > 250 * PRICE_UNITS_PER_DOLLAR ? 40 : STANDARD_ROUND_LOT;
     }
 
     private boolean isHalted(OrderBook book) {

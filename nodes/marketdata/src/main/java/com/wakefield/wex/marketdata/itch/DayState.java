@@ -5,11 +5,16 @@ import com.wakefield.wex.protocol.UtcOffsets;
 /**
  * What the ITCH feed has announced of the trading day. The matcher does not keep it.
  *
- * @param isFirstVersion whether the journal starts with an entry of version 1. Readers may already have that day's
- *     messages, so it keeps the events of that version, and UTC
+ * @param version of the day's first journal entry, or {@link #SECOND_VERSION} for 2 and 3. Readers may already have the
+ *     messages of a day that an earlier version started, so it keeps that version's events; version 1 also keeps UTC
  */
-record DayState(Phase phase, boolean isFirstVersion, UtcOffsets utcOffsets) {
-    static final DayState START = new DayState(Phase.NOT_STARTED, false, UtcOffsets.UTC);
+record DayState(Phase phase, int version, UtcOffsets utcOffsets) {
+    static final int SECOND_VERSION = 0;
+
+    /** From this version, system hours start with the market, and round lots depend on the price. */
+    static final int ROUND_LOT_VERSION = 4;
+
+    static final DayState START = new DayState(Phase.NOT_STARTED, SECOND_VERSION, UtcOffsets.UTC);
 
     enum Phase {
         NOT_STARTED(""),
@@ -25,15 +30,28 @@ record DayState(Phase phase, boolean isFirstVersion, UtcOffsets utcOffsets) {
         Phase(String eventCodes) {
             this.eventCodes = eventCodes;
         }
-
-        /** Returns the system events that lead to this phase. */
-        String getEventCodes() {
-            return eventCodes;
-        }
     }
 
     DayState withPhase(Phase newPhase) {
-        return new DayState(newPhase, isFirstVersion, utcOffsets);
+        return new DayState(newPhase, version, utcOffsets);
+    }
+
+    boolean isFirstVersion() {
+        return version == 1;
+    }
+
+    boolean hasRoundLots() {
+        return version >= ROUND_LOT_VERSION;
+    }
+
+    /** Returns whether Start of System Hours has been sent. */
+    boolean hasSystemHours() {
+        return hasOpened() || version < ROUND_LOT_VERSION;
+    }
+
+    /** Returns the system events that lead to this state. */
+    String getEventCodes() {
+        return hasSystemHours() ? phase.eventCodes : phase.eventCodes.replace("S", "");
     }
 
     boolean hasOpened() {

@@ -9,36 +9,40 @@ import java.io.IOException;
 
 /** The state of an {@link ItchFeed} between two journal entries, from which a restarted publisher can continue. */
 public final class ItchCheckpoint {
-    public static final ItchCheckpoint START = new ItchCheckpoint(ItchLog.Position.START, DayState.START, "");
+    public static final ItchCheckpoint START = new ItchCheckpoint(ItchLog.Position.START, DayState.START, "", "");
 
     private final ItchLog.Position position;
     private final DayState dayState;
     private final String tradingStates;
+    private final String roundLots;
 
-    ItchCheckpoint(ItchLog.Position position, DayState dayState, String tradingStates) {
+    ItchCheckpoint(ItchLog.Position position, DayState dayState, String tradingStates, String roundLots) {
         this.position = position;
         this.dayState = dayState;
         this.tradingStates = tradingStates;
+        this.roundLots = roundLots;
     }
 
     public static ItchCheckpoint read(DataInput input) throws IOException {
-        return new ItchCheckpoint(
-                ItchLog.Position.read(input),
-                new DayState(
-                        DayState.Phase.valueOf(input.readUTF()),
-                        input.readBoolean(),
-                        new UtcOffsets(input.readInt(), input.readLong(), input.readInt())),
-                input.readUTF());
+        ItchLog.Position position = ItchLog.Position.read(input);
+        DayState dayState = new DayState(
+                DayState.Phase.valueOf(input.readUTF()),
+                input.readByte(),
+                new UtcOffsets(input.readInt(), input.readLong(), input.readInt()));
+        return new ItchCheckpoint(position, dayState, input.readUTF(), dayState.hasRoundLots() ? input.readUTF() : "");
     }
 
     public void write(DataOutput output) throws IOException {
         position.write(output);
         output.writeUTF(dayState.phase().name());
-        output.writeBoolean(dayState.isFirstVersion());
+        output.writeByte(dayState.version());
         output.writeInt(dayState.utcOffsets().offsetSeconds());
         output.writeLong(dayState.utcOffsets().transitionNs());
         output.writeInt(dayState.utcOffsets().nextOffsetSeconds());
         output.writeUTF(tradingStates);
+        if (dayState.hasRoundLots()) {
+            output.writeUTF(roundLots);
+        }
     }
 
     /** Throws an UncheckedIOException unless the log on {@code disk} is of that day and partition, and reaches here. */
@@ -52,6 +56,10 @@ public final class ItchCheckpoint {
 
     DayState getDayState() {
         return dayState;
+    }
+
+    String getRoundLots() {
+        return roundLots;
     }
 
     String getTradingStates() {

@@ -23,7 +23,6 @@ final class ItchEncoder {
     private static final int CANCEL_LENGTH = 23;
     private static final int DELETE_LENGTH = 19;
     private static final int REPLACE_LENGTH = 35;
-    private static final int ROUND_LOT_SIZE = 100;
     private static final int SYSTEM_EVENT_CODE_COUNT = 6;
     private static final long EIGHT_SPACES = 0x2020_2020_2020_2020L;
 
@@ -61,10 +60,10 @@ final class ItchEncoder {
         }
     }
 
-    void writeDirectory(OrderBook book) {
+    void writeDirectory(OrderBook book, int roundLotSize) {
         putSymbol(startMessage('R', DIRECTORY_LENGTH, getLocate(book.getListingIndex())), book.getListingIndex())
                 .put(" N".getBytes(US_ASCII)) // no market category, normal financial status
-                .putInt(ROUND_LOT_SIZE)
+                .putInt(roundLotSize)
                 .put("NCZ P    "
                         .getBytes(US_ASCII)) // odd lots allowed, common stock, no subtype, live, four blank flags
                 .putInt(0) // leverage factor

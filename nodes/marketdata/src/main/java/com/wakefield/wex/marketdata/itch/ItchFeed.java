@@ -156,7 +156,8 @@ public final class ItchFeed implements AutoCloseable {
 
     /** Returns the present state. It can be resumed from once a later {@link #sync} has completed. */
     public ItchCheckpoint createCheckpoint() {
-        return new ItchCheckpoint(log.flush(), announcer.getState(), announcer.getTradingStates());
+        return new ItchCheckpoint(
+                log.flush(), announcer.getState(), announcer.getTradingStates(), announcer.getRoundLots());
     }
 
     /** Makes the messages of the earlier checkpoints durable, and then runs {@code onComplete}. */

@@ -9,7 +9,9 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.Conflation;
 import com.wakefield.wex.protocol.Symbols;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A client's JSON message. Every method throws {@link IllegalArgumentException}, naming the field, on invalid input.
@@ -69,12 +71,18 @@ final class FeedRequest {
                 .toList();
     }
 
-    long getMinSequence(long symbol) {
+    /** Returns {@code min_sequences} by symbol, or nothing if {@code trading_day} says that they are of another day. */
+    Map<Long, Long> getMinSequences(int tradingDay) {
         JsonNode minSequences = root.path("min_sequences");
-        if (!minSequences.isMissingNode() && (!minSequences.isObject() || symbol == Symbols.ALL)) {
-            throw new IllegalArgumentException("min_sequences must be an object, and requires an array of symbols");
+        if (!minSequences.isMissingNode() && !minSequences.isObject()) {
+            throw new IllegalArgumentException("min_sequences must be an object");
         }
-        return getInteger(minSequences, Symbols.decode(symbol), 0, Long.MAX_VALUE);
+        Map<Long, Long> sequences = new LinkedHashMap<>();
+        minSequences
+                .fieldNames()
+                .forEachRemaining(symbol ->
+                        sequences.put(Symbols.encode(symbol), getInteger(minSequences, symbol, 0, Long.MAX_VALUE)));
+        return getInteger(root, "trading_day", tradingDay, Integer.MAX_VALUE) == tradingDay ? sequences : Map.of();
     }
 
     /** Accepts a fraction, which {@code performance.now()} has. */

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WebSocketCodec {
     static final String PATH = "/feed";
+    static final String VERSION = "13";
     static final int MAX_MESSAGE_LENGTH = 256 * 1024;
 
     /** The request line and headers of the upgrade. Browsers send all of the host's cookies with it. */
@@ -94,6 +95,15 @@ final class WebSocketCodec {
                 + (frameDecoder == null ? 0 : frameDecoder.getBufferCapacity());
     }
 
+    /** RFC 6455 section 4.4 requires an answer that names the supported version. */
+    static final class UnsupportedVersionException extends DecoderException {
+        private static final long serialVersionUID = 1;
+
+        UnsupportedVersionException() {
+            super("Sec-WebSocket-Version must be " + VERSION);
+        }
+    }
+
     /** Withholds the request until its end, because parsed headers can take 30 times the memory of their bytes. */
     private static final class RequestBuffer extends ByteToMessageDecoder {
         private int scannedLength;
@@ -133,10 +143,12 @@ final class WebSocketCodec {
             if (request.decoderResult().isFailure()) {
                 throw new DecoderException("the request is not valid HTTP");
             }
-            if (isUpgraded()
-                    || !request.uri().matches(PATH + "([/?].*)?")
-                    || !"13".equals(request.headers().get(HttpHeaderNames.SEC_WEBSOCKET_VERSION))) {
-                throw new DecoderException("expected one upgrade of " + PATH + " to WebSocket version 13");
+            String version = request.headers().get(HttpHeaderNames.SEC_WEBSOCKET_VERSION);
+            if (isUpgraded() || !request.uri().matches(PATH + "([/?].*)?") || version == null) {
+                throw new DecoderException("expected one upgrade of " + PATH + " to WebSocket version " + VERSION);
+            }
+            if (!version.equals(VERSION)) {
+                throw new UnsupportedVersionException();
             }
         }
     }

@@ -13,6 +13,9 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
@@ -25,6 +28,8 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,6 +45,8 @@ final class WebSocketConnection implements ByteConnection.Handler {
     /** Bounds what the codecs buffer for a client that has not logged in, and therefore has no quota. */
     private static final int MAX_INPUT_BYTES_BEFORE_LOGIN = 16 * 1024;
 
+    private static final long NO_POSITION = -1;
+
     private final EventLoop loop;
     private final Listener listener;
     private final ByteConnection connection;
@@ -48,6 +55,10 @@ final class WebSocketConnection implements ByteConnection.Handler {
     private final WebSocketCodec codec = new WebSocketCodec();
     private final EmbeddedChannel channel = codec.getChannel();
     private @Nullable ByteArrayOutputStream fragments;
+
+    /** The positions of the pings, until the client has shown that it echoes them. */
+    private @Nullable Queue<Long> unansweredPings = new ArrayDeque<>(2);
+
     private boolean isTlsTaskRunning;
     private volatile boolean isClosed;
     private long remainingInputBytes = WebSocketCodec.MAX_REQUEST_LENGTH + MAX_INPUT_BYTES_BEFORE_LOGIN;
@@ -98,6 +109,9 @@ final class WebSocketConnection implements ByteConnection.Handler {
     }
 
     void sendPing(long position) {
+        if (unansweredPings != null) {
+            unansweredPings.add(position);
+        }
         sendMessage(new PingWebSocketFrame(Unpooled.copyLong(position)));
     }
 
@@ -109,18 +123,25 @@ final class WebSocketConnection implements ByteConnection.Handler {
         }
     }
 
-    /** Reports {@code cause} as an error message, or as an HTTP response before the upgrade, and closes. */
+    /** Closes for {@code cause}, which repeating the request would not remove. */
     void disconnect(String cause) {
-        disconnect(cause, WebSocketCloseStatus.POLICY_VIOLATION);
+        disconnect(WebSocketCloseStatus.POLICY_VIOLATION, cause);
     }
 
-    void disconnect(String cause, WebSocketCloseStatus status) {
+    /** Closes for {@code cause}, which is a limit or a timeout. */
+    void disconnectForRetry(String cause) {
+        disconnect(WebSocketCloseStatus.TRY_AGAIN_LATER, cause);
+    }
+
+    /** Reports {@code cause} as an error message, or as an HTTP response before the upgrade, and closes. */
+    void disconnect(WebSocketCloseStatus status, String cause) {
         if (codec.isUpgraded()) {
             sendText(FeedJson.encodeError(cause));
             closeWith(new CloseWebSocketFrame(status));
         } else {
-            closeWith(new DefaultFullHttpResponse(
-                    HttpVersion.HTTP_1_0, HttpResponseStatus.BAD_REQUEST, Unpooled.copiedBuffer(cause, UTF_8)));
+            boolean isClientError = status.equals(WebSocketCloseStatus.POLICY_VIOLATION);
+            closeWith(createResponse(
+                    isClientError ? HttpResponseStatus.BAD_REQUEST : HttpResponseStatus.SERVICE_UNAVAILABLE, cause));
         }
     }
 
@@ -210,16 +231,35 @@ final class WebSocketConnection implements ByteConnection.Handler {
             onFragment((WebSocketFrame) message);
         } else if (message instanceof PongWebSocketFrame pong) {
             ByteBuf payload = pong.content();
-            listener.onPong(payload.readableBytes() == Long.BYTES ? payload.readLong() : 0);
+            onPong(payload.readableBytes() == Long.BYTES ? payload.readLong() : NO_POSITION);
         } else if (message instanceof PingWebSocketFrame ping) {
             sendMessage(new PongWebSocketFrame(ping.content().retain()));
         } else if (message instanceof CloseWebSocketFrame close) {
             closeWith(close.retain());
+        } else if (message instanceof WebSocketCodec.UnsupportedVersionException failure) {
+            FullHttpResponse response =
+                    createResponse(HttpResponseStatus.UPGRADE_REQUIRED, String.valueOf(failure.getMessage()));
+            response.headers().set(HttpHeaderNames.SEC_WEBSOCKET_VERSION, WebSocketCodec.VERSION);
+            response.headers().set(HttpHeaderNames.UPGRADE, HttpHeaderValues.WEBSOCKET);
+            closeWith(response);
         } else if (message instanceof Throwable failure) {
             disconnect("invalid WebSocket input: " + failure.getMessage());
         } else {
             disconnect("expected a WebSocket upgrade of " + WebSocketCodec.PATH + ", then text messages");
         }
+    }
+
+    /** Some clients answer each ping with a pong that lacks its payload. Others send such pongs as heartbeats. */
+    private void onPong(long position) {
+        if (position != NO_POSITION) {
+            unansweredPings = null;
+        }
+        Long oldestPosition = unansweredPings == null ? null : unansweredPings.poll();
+        listener.onPong(oldestPosition == null ? position : oldestPosition);
+    }
+
+    private static FullHttpResponse createResponse(HttpResponseStatus status, String text) {
+        return new DefaultFullHttpResponse(HttpVersion.HTTP_1_0, status, Unpooled.copiedBuffer(text, UTF_8));
     }
 
     private void onFragment(WebSocketFrame frame) {

@@ -16,7 +16,9 @@ import com.wakefield.wex.marketdata.conflation.EncodingCache;
 import com.wakefield.wex.marketdata.conflation.FeedLimits;
 import com.wakefield.wex.marketdata.conflation.FeedQuotas;
 import com.wakefield.wex.marketdata.conflation.SubscriberSession;
+import com.wakefield.wex.marketdata.conflation.SubscriptionRequests;
 import com.wakefield.wex.marketdata.conflation.UpdateSink;
+import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
 import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Endpoint;
@@ -54,11 +56,12 @@ public final class WebSocketFeedServer {
 
     private final EventLoop loop;
     private final Conflator conflator;
+    private final int tradingDay;
     private final BooleanSupplier hasFresherSibling;
     private final EncodingCache encodings;
     private final @Nullable TlsServer tls;
     private final UnauthenticatedConnections<WebSocketConnection> unauthenticated =
-            new UnauthenticatedConnections<>(WebSocketConnection::disconnect);
+            new UnauthenticatedConnections<>(WebSocketConnection::disconnectForRetry);
     private final byte[] loggedInMessage;
     private final byte[] heartbeatMessage = FeedJson.encodeHeartbeat();
     private final byte[] moveMessage = FeedJson.encodeMove();
@@ -84,6 +87,7 @@ public final class WebSocketFeedServer {
                 .createServerContext(Service.WEBSOCKET)
                 .map(context -> new TlsServer(context, new HandshakeScheduler(loop, "websocket-tls")))
                 .orElse(null);
+        this.tradingDay = cluster.tradingDay();
         this.loggedInMessage = FeedJson.encodeLoggedIn(cluster.tradingDay());
 
         setAccounts(cluster.getAccounts(AccessProtocol.FEED));
@@ -104,7 +108,16 @@ public final class WebSocketFeedServer {
     /** Stops listening, and passes the clients to {@code drain}. */
     public void startDrain(ClientDrain drain) {
         listener.close();
-        drain.disconnectClients(subscribers, (subscriber, cause) -> subscriber.connection.disconnect(cause));
+        drain.disconnectClients(
+                subscribers,
+                (subscriber, cause) -> subscriber.connection.disconnect(WebSocketCloseStatus.SERVICE_RESTART, cause));
+    }
+
+    /** Tells every client why its connection ends, before the relay starts the next day. */
+    public void endDay() {
+        subscribers.forEach(subscriber -> subscriber.connection.disconnect(
+                WebSocketCloseStatus.ENDPOINT_UNAVAILABLE,
+                "trading day " + tradingDay + " has ended; connect again for the next one"));
     }
 
     /** Replaces the feed accounts, and disconnects the subscribers whose account is not among them. */
@@ -162,10 +175,7 @@ public final class WebSocketFeedServer {
             if (session == null && type.equals("login")) {
                 onLogin(request);
             } else if (session != null && type.equals("subscribe")) {
-                request.checkFieldNames("symbols", "min_sequences");
-                for (long symbol : request.getSymbols()) {
-                    session.getRequests().subscribe(symbol, request.getMinSequence(symbol));
-                }
+                onSubscribe(session.getRequests(), request);
             } else if (session != null && type.equals("unsubscribe")) {
                 request.checkFieldNames("symbols");
                 request.getSymbols().forEach(session.getRequests()::unsubscribe);
@@ -197,14 +207,14 @@ public final class WebSocketFeedServer {
                     && reservation != null
                     && !reservation.trySetInputBytes(
                             byteCount + session.getRequests().getQueuedBytes())) {
-                connection.disconnect(reservation.describeInputRefusal());
+                connection.disconnectForRetry(reservation.describeInputRefusal());
             }
         }
 
         @Override
         public void onOutputBuffered(int byteCount) {
             if (reservation != null && !reservation.trySetOutputBytes(byteCount)) {
-                connection.disconnect(reservation.describeOutputRefusal());
+                connection.disconnectForRetry(reservation.describeOutputRefusal());
             }
         }
 
@@ -250,11 +260,22 @@ public final class WebSocketFeedServer {
             connection.sendText(FeedJson.encodeRejection(symbol, reason));
         }
 
+        private void onSubscribe(SubscriptionRequests requests, FeedRequest request) {
+            request.checkFieldNames("symbols", "min_sequences", "trading_day");
+            Map<Long, Long> minSequences = request.getMinSequences(tradingDay);
+            for (long symbol : request.getSymbols()) {
+                if (symbol == Symbols.ALL) {
+                    minSequences.forEach(requests::subscribe);
+                }
+                requests.subscribe(symbol, minSequences.getOrDefault(symbol, 0L));
+            }
+        }
+
         private void onLogin(FeedRequest request) {
             request.checkFieldNames("username", "password", "depth", "interval_ms");
             Conflation conflation = request.getConflation();
             if (loop.getCredentialLease().hasExpired()) {
-                connection.disconnect(CredentialLease.EXPIRY_TEXT, WebSocketCloseStatus.TRY_AGAIN_LATER);
+                connection.disconnectForRetry(CredentialLease.EXPIRY_TEXT);
                 return;
             }
             account = findAccount(request.getText("username"), request.getText("password"));
@@ -266,7 +287,7 @@ public final class WebSocketFeedServer {
                     .getAccountQuotas()
                     .tryReserve(account.credentials().username());
             if (reservation == null) {
-                connection.disconnect(conflator.getAccountQuotas().describeConnectionRefusal());
+                connection.disconnectForRetry(conflator.getAccountQuotas().describeConnectionRefusal());
             } else {
                 unauthenticated.remove(connection);
                 connection.removeInputLimit();
@@ -312,7 +333,7 @@ public final class WebSocketFeedServer {
 
         private void checkTimeouts() {
             if (loop.getNowNs() >= deadlineNs) {
-                connection.disconnect("no " + (session == null ? "login" : "pong") + " within the timeout");
+                connection.disconnectForRetry("no " + (session == null ? "login" : "pong") + " within the timeout");
             } else if (session != null && !sentSinceCheck && session.hasCredit() && !session.trySendConfirmation()) {
                 // Without credit, books may be withheld, and a heartbeat would present the old ones as current.
                 connection.sendText(heartbeatMessage);

@@ -7,6 +7,7 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.Release;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.server.Health;
 import com.wakefield.wex.server.http.HttpExchange;
@@ -121,6 +122,7 @@ public final class NodeMonitor {
         eventMetrics.accept(sink);
         sink.addGauge(
                 "ready", "1 if the node is caught up and connected, and its event loop runs.", health.ready() ? 1 : 0);
+        sink.addGauge("release", "1 for the release that the node runs.", 1, "version", Release.VERSION);
         sink.addGauge("role", "1 for the node's current role.", 1, "role", EnumNames.format(health.role()));
         sink.addGauge(
                 "disk_free_bytes",
@@ -130,7 +132,7 @@ public final class NodeMonitor {
                 "disk_size_bytes", "The size of the data directory's file system.", dataDirectory.getTotalSpace());
         certificateExpiryTimes.forEach((service, time) -> sink.addGauge(
                 "certificate_expiry_timestamp_seconds",
-                "When the TLS certificate that the node loaded at its start expires.",
+                "When the first certificate expires in the TLS chain that the node loaded at its start.",
                 time.getEpochSecond(),
                 "service",
                 EnumNames.format(service)));
