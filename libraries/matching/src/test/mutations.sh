@@ -67,9 +67,9 @@ define_mutation no-total-order-limit MarketState \
   '- orderIndex.getOrderCount();' ';'
 
 # Attributes
-test=matching.ReferenceEquivalenceTest \
+test=matching.OrderExtensionTest#shouldReuseTheExtensionsOfClosedOrders \
   define_mutation leak-extension-records MarketState \
   'extensions.freeExtension(order);' ''
-test=matching.ReferenceEquivalenceTest \
+test=matching.OrderExtensionTest#shouldRestoreAttributesTheLatestOrderIdAndMemberNamesFromASnapshot \
   define_mutation snapshot-no-member-names MemberNamesSection \
   'output.writeUTF(session.getMemberName());' 'output.writeUTF("");'
