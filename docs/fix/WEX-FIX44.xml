@@ -333,6 +333,7 @@
         <field name="ContraBroker" required="N"/>
       </group>
       <field name="ExecID" required="Y"/>
+      <field name="ExecRefID" required="N"/>
       <field name="SecondaryExecID" required="N"/>
       <field name="ExecType" required="Y"/>
       <field name="OrdStatus" required="Y"/>
@@ -611,6 +612,7 @@
       refusedValues="1 2 3 4 5 7 8 9 0 A B C D E F G H I J K L M N O P Q R S T U V W X Y Z a b c d e">
       <value enum="6" description="PARTICIPATE_DONT_INITIATE"/>
     </field>
+    <field number="19" name="ExecRefID" type="STRING"/>
     <field number="21" name="HandlInst" type="CHAR">
       <value enum="1" description="AUTOMATED_EXECUTION_ORDER_PRIVATE"/>
       <value enum="2" description="AUTOMATED_EXECUTION_ORDER_PUBLIC"/>
@@ -765,6 +767,7 @@
       <value enum="C" description="EXPIRED"/>
       <value enum="D" description="RESTATED"/>
       <value enum="F" description="TRADE"/>
+      <value enum="H" description="TRADE_CANCEL"/>
       <value enum="I" description="ORDER_STATUS"/>
     </field>
     <field number="151" name="LeavesQty" type="QTY"/>

@@ -328,6 +328,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [401](401-order-command-displaces-member.md) | fixed | `wex order` ends a member's login and turns off its cancel on disconnect |
 | [405](405-fix-logout-behind-a-gap.md) | fixed | A FIX Logout behind a gap gets no ResendRequest |
 | [406](406-fix-resent-session-message.md) | fixed | Resent FIX session messages are executed |
+| [407](407-fix-void-fills-only-in-news.md) | fixed | Void fills are announced only in News text |
 | [410](410-cancel-by-latest-id.md) | fixed | A cancel by an order's latest ID gets NOT_OPEN |
 | [409](409-halt-shown-as-open.md) | fixed | After a cold start, the console shows a halted market as open |
 | [412](412-restart-stops-a-healthy-node.md) | fixed | `wex admin restart` stops a node that cannot start again |

@@ -35,3 +35,14 @@ test=fix.SequenceGapTest#shouldCountAResentSessionMessageOnlyForItsNumber \
 test=fix.OrderAttributesTest#shouldResendTheFieldsFromDiskAndKeepThemThroughARestartFromASnapshot \
   define_mutation snapshot-no-overflow-block OverflowBlock \
   'output.write(buffer.byteArray(), 0, length);' 'output.write(new byte[length]);'
+
+# Void fills and routes
+test=fix.VoidFillTest#shouldCancelTheVoidFillsOfBothSidesBeforeTheirOrders \
+  define_mutation keep-a-void-fix-fill-in-its-order TradeCancelProcessor \
+  'current.filledQuantity() - fill.quantity()' 'current.filledQuantity()'
+test=fix.state.RecoveryNoticeTest#shouldCancelEachFillOnceInRepeatedRecoveriesAndThroughSnapshots \
+  define_mutation cancel-a-void-fix-fill-twice FillLog \
+  'entries.truncate(start + ENTRY_LENGTH);' ''
+test=fix.RoutingTest#shouldDeliverEachReportToItsFirmAfterAFailoverAndInAResend \
+  define_mutation forget-the-fix-routes-at-a-failover ActiveSession \
+  'state.listRoutes()' 'List.of()'

@@ -75,6 +75,7 @@
     <field name="targetOrderId" id="14" type="OptionalInt64" sinceVersion="3" description="The OrderID of a cancel."/>
     <field name="precedesReplay" id="15" type="BooleanType" sinceVersion="3"
       description="The journal may lack the session's earlier reports from the partition of the request's symbol."/>
+    <field name="routeNumber" id="16" type="OptionalUint16" sinceVersion="4" description="See FixRouteInput."/>
   </sbe:message>
 
   <sbe:message name="FixReportInput" id="205" description="The payload is a Report frame.">
@@ -150,6 +151,19 @@
     <field name="blockCount" id="2" type="int64" description="How many blocks of refused ClOrdIDs the session had."/>
     <field name="firstOrderId" id="3" type="int64" description="Negative for a digest; 0 if no block has the ClOrdID."/>
     <field name="session" id="4" type="int32"/>
+  </sbe:message>
+
+  <sbe:message name="FixRouteInput" id="227" sinceVersion="4" description="Takes a session's next route number, from 1.">
+    <field name="session" id="1" type="int32"/>
+    <field name="route" id="2" type="FixText" description="The header fields of a reply to a third party's request."/>
+  </sbe:message>
+
+  <sbe:message name="FixTradeCancelMessage" id="228" sinceVersion="4"
+    description="A sent ExecType H. Its other fields are those of the stored fill.">
+    <field name="fillIndex" id="1" type="int64" description="In the same store."/>
+    <field name="transactNs" id="2" type="int64"/>
+    <field name="order" id="3" type="FixOrder" description="Without the fill. Its status is 0 if the order is no longer held."/>
+    <field name="reason" id="4" type="uint8"/>
   </sbe:message>
 
   <!-- These two blocks cannot grow: their lengths determine the slots of the output log. An order message has attributes as its payload. -->

@@ -24,6 +24,11 @@ import com.wakefield.wex.fix.state.SessionState;
 import com.wakefield.wex.gateway.GatewayNode;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.Recoveries;
+import com.wakefield.wex.replication.DataDirectory;
+import com.wakefield.wex.replication.JournalSummary;
+import com.wakefield.wex.replication.log.DataIdentity;
+import com.wakefield.wex.replication.log.JournalCopier;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedProcess;
@@ -39,6 +44,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
 
 /** Two partitions, two order gateways and one FIX shard on a simulated network, each node on its own host. */
 final class TestExchange implements AutoCloseable {
@@ -148,6 +154,28 @@ final class TestExchange implements AutoCloseable {
         }
         config.getFixGateways(0).forEach(this::startNode);
         waitUntilReady();
+    }
+
+    /** Does what the recovery commands do: the set continues from {@code keptPosition} with {@code input}. */
+    void recoverReplicaSet(List<NodeConfig> replicas, long keptPosition, DirectBuffer input) {
+        getProcesses(replicas).forEach(SimulatedProcess::crash);
+        SimulatedDisk oldDisk = simulation.getHost("operator").getDisk("kept");
+        oldDisk.restoreImage(getDisk(replicas.get(0)).createImage());
+        for (NodeConfig replica : replicas) {
+            getDisk(replica).wipe();
+            DataDirectory.assignIdentity(getDisk(replica), DataIdentity.forNode(config, replica), LOG_SIZES);
+            DataDirectory.requireRecovery(getDisk(replica), 1);
+        }
+        try (JournalCopier copier = new JournalCopier(getDisk(replicas.get(0)), LOG_SIZES)) {
+            copier.copyEntries(oldDisk, keptPosition);
+            long epoch = JournalSummary.read(oldDisk, LOG_SIZES).highestEpoch();
+            copier.appendEntry(Recoveries.moveCounter(epoch, 1), getWallClockNs(), input);
+        }
+        replicas.forEach(this::startNode);
+    }
+
+    long getWallClockNs() {
+        return getProcess(config.nodes().get(0)).getLoop().getClock().getWallClockNs();
     }
 
     List<SimulatedProcess> getProcesses(List<NodeConfig> nodeConfigs) {

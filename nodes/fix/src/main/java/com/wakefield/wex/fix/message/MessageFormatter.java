@@ -39,11 +39,13 @@ public final class MessageFormatter {
         };
     }
 
-    /** Formats a FixOrderMessage or FixSessionMessage frame. */
-    public ByteBuffer format(Target target, long msgSeqNum, Frame stored, long origSendingTimeNs, boolean possResend) {
+    /** Formats a FixOrderMessage frame with its {@code route}, or a FixSessionMessage frame. */
+    public ByteBuffer format(
+            Target target, long msgSeqNum, Frame stored, String route, long origSendingTimeNs, boolean possResend) {
         if (stored.getType() == FixOrderMessageDecoder.TEMPLATE_ID) {
             char msgType = (char) stored.decode(orderMessage).msgType();
             startMessage(msgType, target, msgSeqNum, origSendingTimeNs, possResend);
+            ReverseRoute.addRoute(route, writer);
             orderFormatter.addBody(orderMessage, target.readsContraMember());
             if (target.isDropCopy()) {
                 writer.addBoolean(FIX44Tags.CopyMsgIndicator, true);

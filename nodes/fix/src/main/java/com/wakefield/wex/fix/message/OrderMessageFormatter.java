@@ -93,10 +93,15 @@ final class OrderMessageFormatter {
 
     private void addExecutionReport(FixOrderMessageDecoder stored, FixOrderDecoder order) {
         char execType = (char) stored.subtype();
-        addExecId(stored, order);
+        boolean isTradeCancel = execType == ExecTypeValues.TradeCancel;
+        addExecId(FIX44Tags.ExecID, stored, order);
+        if (isTradeCancel) {
+            writer.appendString("-H");
+            addExecId(FIX44Tags.ExecRefID, stored, order);
+        }
         writer.addChar(FIX44Tags.ExecType, execType);
         addOrder(order);
-        if (execType == ExecTypeValues.Trade) {
+        if (execType == ExecTypeValues.Trade || isTradeCancel) {
             writer.addInteger(FIX44Tags.LastQty, stored.lastQuantity());
             writer.addPrice(FIX44Tags.LastPx, stored.lastPrice());
             writer.addInteger(FIX44Tags.SecondaryExecID, stored.matchId());
@@ -107,7 +112,7 @@ final class OrderMessageFormatter {
                 && (execType == ExecTypeValues.Rejected || execType == ExecTypeValues.OrderStatus)) {
             writer.addInteger(FIX44Tags.OrdRejReason, ReasonFields.getOrdRejReason(stored.reason()));
         }
-        addUnlessZero(WexTags.SYMBOL_SEQUENCE, stored.symbolSequence());
+        addUnlessZero(WexTags.SYMBOL_SEQUENCE, isTradeCancel ? 0 : stored.symbolSequence());
     }
 
     private void addOrder(FixOrderDecoder order) {
@@ -166,12 +171,12 @@ final class OrderMessageFormatter {
         }
     }
 
-    private void addExecId(FixOrderMessageDecoder stored, FixOrderDecoder order) {
+    private void addExecId(int tag, FixOrderMessageDecoder stored, FixOrderDecoder order) {
         if (stored.subtype() == ExecTypeValues.OrderStatus) {
-            writer.addInteger(FIX44Tags.ExecID, 0);
+            writer.addInteger(tag, 0);
             return;
         }
-        writer.addInteger(FIX44Tags.ExecID, order.session()).appendChar('-');
+        writer.addInteger(tag, order.session()).appendChar('-');
         if (stored.symbolSequence() == 0) {
             writer.appendChar('G');
         } else {

@@ -128,6 +128,11 @@ public final class RequestParser {
         return frame;
     }
 
+    /** Completes the result of the last {@link #parse}. */
+    public void setRouteNumber(int routeNumber) {
+        input.routeNumber(routeNumber);
+    }
+
     /** Returns the FixAliasInput frame of a message that got a Reject, if it is a replace or cancel with valid IDs. */
     public Optional<DirectBuffer> parseAlias(Fields rejected, int session) {
         char msgType = rejected.getMsgType();

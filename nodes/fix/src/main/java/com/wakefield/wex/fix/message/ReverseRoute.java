@@ -3,10 +3,10 @@ package com.wakefield.wex.fix.message;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 
 /**
- * The header fields that route a reject back to the desk or firm behind the member's engine. They are stored before the
- * reject's text, each as {@code tag=value} and SOH.
+ * The header fields that route a reply back to the desk or firm behind the member's engine. Each is stored as
+ * {@code tag=value} and SOH, in a reject before its text.
  */
-final class ReverseRoute {
+public final class ReverseRoute {
     /** Leaves a quarter of the stored text for the cause. */
     private static final int MAX_LENGTH = 120;
 
@@ -22,7 +22,7 @@ final class ReverseRoute {
     private ReverseRoute() {}
 
     /** Returns the stored form of the route of a reply to {@code received}. */
-    static String encodeRoute(Fields received) {
+    public static String encodeRoute(Fields received) {
         StringBuilder route = new StringBuilder();
         for (int[] pair : TAG_PAIRS) {
             appendField(route, pair[1], received, pair[0]);

@@ -34,6 +34,7 @@ final class ActiveSession {
     private final SessionServer server;
     private final NativeLink link;
     private final LookupRunner lookups;
+    private final RouteNumbers routeNumbers;
     private final Timer gracePeriodTimer;
     private final Account account;
     private final ArrayDeque<LongConsumer> logonReplyActions = new ArrayDeque<>();
@@ -57,6 +58,8 @@ final class ActiveSession {
         this.configuredAccount = account;
         this.link = new NativeLink(server, account, this::stopDropCopyIfOverLimit);
         this.lookups = new LookupRunner(server, account);
+        this.routeNumbers =
+                new RouteNumbers(server.getInputs(), account.session(), state == null ? List.of() : state.listRoutes());
         this.gracePeriodTimer =
                 server.getLoop().createTimer(() -> server.getInputs().appendDisconnect(account.session()));
         this.nextInboundSeqNum = state == null ? 1 : state.getNextInboundSeqNum();
@@ -78,6 +81,10 @@ final class ActiveSession {
 
     NativeLink getLink() {
         return link;
+    }
+
+    RouteNumbers getRouteNumbers() {
+        return routeNumbers;
     }
 
     LookupRunner getLookups() {

@@ -141,7 +141,7 @@ final class FixConnection implements ByteConnection.Handler, MessageReader.Liste
         session.sendLogonReply(logout, msgSeqNum -> {
             MessageFormatter.Target target = new MessageFormatter.Target(senderCompId, false, false);
             transport.append(
-                    server.getFormatter().format(target, msgSeqNum, logout, MessageFormatter.NOT_RESENT, false));
+                    server.getFormatter().format(target, msgSeqNum, logout, "", MessageFormatter.NOT_RESENT, false));
             transport.flush();
             close();
         });

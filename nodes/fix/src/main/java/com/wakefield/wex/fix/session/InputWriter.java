@@ -17,6 +17,7 @@ import com.wakefield.wex.protocol.codec.FixLookupInputEncoder;
 import com.wakefield.wex.protocol.codec.FixReplayedInputEncoder;
 import com.wakefield.wex.protocol.codec.FixReportInputEncoder;
 import com.wakefield.wex.protocol.codec.FixRestrictInputEncoder;
+import com.wakefield.wex.protocol.codec.FixRouteInputEncoder;
 import com.wakefield.wex.protocol.codec.FixSessionInputEncoder;
 import com.wakefield.wex.protocol.codec.FixStartDayInputEncoder;
 import com.wakefield.wex.protocol.codec.FixUpgradeInputEncoder;
@@ -165,6 +166,11 @@ final class InputWriter {
                 .inputNumber(inputNumber)
                 .blockCount(blockCount)
                 .firstOrderId(firstOrderId);
+        appendInput(buffer);
+    }
+
+    void appendRoute(int session, String route) {
+        startInput(new FixRouteInputEncoder(), null).session(session).route(route);
         appendInput(buffer);
     }
 

@@ -161,15 +161,16 @@ final class MessageSender {
             }
             lastSentNs = loop.getNowNs();
             if (resendSeqNum == NONE) {
-                appendNewMessage(source.isPossResend(nextSeqNum));
+                appendNewMessage(source.getRoute(nextSeqNum), source.isPossResend(nextSeqNum));
             } else {
-                appendResentMessage(source.isPossResend(resendSeqNum));
+                appendResentMessage(source.getRoute(resendSeqNum), source.isPossResend(resendSeqNum));
             }
         }
     }
 
-    private void appendNewMessage(boolean possResend) {
-        transport.append(formatter.format(target, nextSeqNum++, message, MessageFormatter.NOT_RESENT, possResend));
+    private void appendNewMessage(String route, boolean possResend) {
+        transport.append(
+                formatter.format(target, nextSeqNum++, message, route, MessageFormatter.NOT_RESENT, possResend));
         server.getCounters().sentCount++;
         if (unsentLogonSeqNum == nextSeqNum - 1) {
             onLogonSent();
@@ -187,11 +188,11 @@ final class MessageSender {
         deferredEndSeqNum = 0;
     }
 
-    private void appendResentMessage(boolean possResend) {
+    private void appendResentMessage(String route, boolean possResend) {
         if (formatter.isResendable(message)) {
             finishGap();
             transport.append(formatter.format(
-                    target, resendSeqNum, message, StoredMessageReader.getTimestampNs(message), possResend));
+                    target, resendSeqNum, message, route, StoredMessageReader.getTimestampNs(message), possResend));
             server.getCounters().resentCount++;
         } else if (gapStartSeqNum == NONE) {
             gapStartSeqNum = resendSeqNum;

@@ -339,6 +339,7 @@ final class SessionProtocol {
         server.getCounters().localBusyCount += busy ? 1 : 0;
         DirectBuffer input =
                 server.getRequestParser().parse(fields, account.session(), refusedTag, busy, isReplayed, logonTimeMs);
+        server.getRequestParser().setRouteNumber(session.getRouteNumbers().getRouteNumber(fields));
         server.getInputs().appendInput(input);
         server.getAdmission().onRequestAppended(arrivalNs, transport.getWaitStartNs());
     }

@@ -16,11 +16,13 @@ final class EventIndex {
     private final long hashSeed;
     private final Int2ObjectHashMap<PagedLongArray> entriesByPartition = new Int2ObjectHashMap<>();
     private final LongTable lastIndexesByNewsIndex;
+    private final LongTable fillSequencesByCancelIndex;
 
     EventIndex(Arena arena, long hashSeed) {
         this.arena = arena;
         this.hashSeed = hashSeed;
         this.lastIndexesByNewsIndex = LongTable.createMap(arena, hashSeed);
+        this.fillSequencesByCancelIndex = LongTable.createMap(arena, hashSeed);
     }
 
     void addEvent(int partition, long reportSequence, long messageIndex) {
@@ -34,6 +36,15 @@ final class EventIndex {
     void addNotice(int partition, long reportSequence, long newsIndex, long lastIndex) {
         appendEntry(partition, reportSequence, newsIndex);
         lastIndexesByNewsIndex.put(newsIndex, lastIndex);
+    }
+
+    void addTradeCancel(long messageIndex, long fillSequence) {
+        fillSequencesByCancelIndex.put(messageIndex, fillSequence);
+    }
+
+    /** Returns the report sequence of the fill that message {@code messageIndex} cancels, or 0. */
+    long findCanceledSequence(long messageIndex) {
+        return fillSequencesByCancelIndex.get(messageIndex);
     }
 
     /** Removes all entries. A reset under {@link FixFormat#V2} reuses the indexes of the stored messages. */
@@ -69,6 +80,7 @@ final class EventIndex {
 
     void writeTo(DataOutput output) throws IOException {
         lastIndexesByNewsIndex.writeTo(output);
+        fillSequencesByCancelIndex.writeTo(output);
         output.writeInt(entriesByPartition.size());
         for (int partition : entriesByPartition.keySet()) {
             output.writeInt(partition);
@@ -78,6 +90,7 @@ final class EventIndex {
 
     void readFrom(DataInput input) throws IOException {
         lastIndexesByNewsIndex.readFrom(input);
+        fillSequencesByCancelIndex.readFrom(input);
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             getEntries(input.readInt()).readFrom(input);
         }

@@ -24,6 +24,7 @@ import com.wakefield.wex.protocol.codec.FixReplayedInputDecoder;
 import com.wakefield.wex.protocol.codec.FixReportInputDecoder;
 import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;
 import com.wakefield.wex.protocol.codec.FixRestrictInputDecoder;
+import com.wakefield.wex.protocol.codec.FixRouteInputDecoder;
 import com.wakefield.wex.protocol.codec.FixSessionInputDecoder;
 import com.wakefield.wex.protocol.codec.FixSessionMessageDecoder;
 import com.wakefield.wex.protocol.codec.FixStartDayInputDecoder;
@@ -252,6 +253,7 @@ public final class FixState implements StateMachine {
                 FixLookupInputDecoder result = input.decode(new FixLookupInputDecoder());
                 lookups.onLookup(selectSession(result.session()), result);
             }
+            case FixRouteInputDecoder.TEMPLATE_ID -> onRoute(input.decode(new FixRouteInputDecoder()));
             case FixSessionInputDecoder.TEMPLATE_ID -> onSessionInput(input);
             case FixLinkInputDecoder.TEMPLATE_ID -> onLink(input.decode(new FixLinkInputDecoder()));
             case FixCaughtUpInputDecoder.TEMPLATE_ID -> {
@@ -291,6 +293,10 @@ public final class FixState implements StateMachine {
                         input.decode(new FixUpgradeInputDecoder()).formatVersion()));
             default -> throw input.createUnexpectedTypeException();
         }
+    }
+
+    private void onRoute(FixRouteInputDecoder input) {
+        selectSession(input.session()).routes.addRoute(input.route());
     }
 
     private void onRequestInput(Frame input) {
@@ -366,6 +372,7 @@ public final class FixState implements StateMachine {
             store.onLogon(resetsSeqNum, format);
             if (resetsSeqNum && format == FixFormat.V2) {
                 session.events.clear();
+                session.fills.clear();
             }
             session.cancelOnDisconnectMs = message.cancelOnDisconnectMs();
             session.gracePeriodStartNs = 0;

@@ -68,6 +68,10 @@ public final class MessageStore {
         return unconfirmedReports;
     }
 
+    long getLastIndex() {
+        return nextIndex - 1;
+    }
+
     long getIndex(long seqNum) {
         if (isRepeated(seqNum)) {
             return unconfirmedReports.getRepeatedMessageIndex(seqNum - FIRST_REPEATED_SEQ_NUM);

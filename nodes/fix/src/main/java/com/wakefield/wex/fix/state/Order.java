@@ -22,7 +22,9 @@ final class Order {
 
     private static final int FLAGS_OFFSET = FixOrderDecoder.ENCODED_LENGTH;
     private static final int ATTRIBUTES_LENGTH_OFFSET = FLAGS_OFFSET + 1;
-    private static final int ATTRIBUTES_ADDRESS_OFFSET = BitUtil.align(ATTRIBUTES_LENGTH_OFFSET + 1, Long.BYTES);
+    private static final int ROUTE_NUMBER_OFFSET = ATTRIBUTES_LENGTH_OFFSET + 1;
+    private static final int ATTRIBUTES_ADDRESS_OFFSET =
+            BitUtil.align(ROUTE_NUMBER_OFFSET + Character.BYTES, Long.BYTES);
 
     static final int LENGTH = ATTRIBUTES_ADDRESS_OFFSET + Long.BYTES;
 
@@ -75,6 +77,14 @@ final class Order {
         int formatFlags = (format == FixFormat.V2 ? ENTERED_UNDER_V2 : 0)
                 | (format.isBefore(FixFormat.V5) ? 0 : HAS_KNOWN_ATTRIBUTES);
         encoder.buffer().putByte(encoder.offset() + FLAGS_OFFSET, (byte) (flags | formatFlags));
+    }
+
+    int getRouteNumber() {
+        return decoder.buffer().getChar(decoder.offset() + ROUTE_NUMBER_OFFSET);
+    }
+
+    void setRouteNumber(int routeNumber) {
+        encoder.buffer().putChar(encoder.offset() + ROUTE_NUMBER_OFFSET, (char) routeNumber);
     }
 
     /** Returns a view that is valid until the next call. */

@@ -143,6 +143,28 @@ final class OrderTable {
         }
     }
 
+    /** Reverses {@link #retainClosedOrder} for an order that is open again. */
+    void reopenOrder(Order reopened) {
+        long previousAddress = Arena.NULL;
+        long address = oldestClosedAddress;
+        while (address != reopened.getAddress()) {
+            previousAddress = address;
+            address = arena.getLong(address + NEXT_CLOSED_OFFSET);
+        }
+        long nextAddress = arena.getLong(address + NEXT_CLOSED_OFFSET);
+        arena.putLong(address + NEXT_CLOSED_OFFSET, Arena.NULL);
+        if (previousAddress == Arena.NULL) {
+            oldestClosedAddress = nextAddress;
+        } else {
+            arena.putLong(previousAddress + NEXT_CLOSED_OFFSET, nextAddress);
+        }
+        if (nextAddress == Arena.NULL) {
+            newestClosedAddress = previousAddress;
+        }
+        closedCount--;
+        indexSide(reopened);
+    }
+
     void writeTo(DataOutput output) throws IOException {
         addressesByFirstOrderId.writeTo(output);
         addressesByAlias.writeTo(output);

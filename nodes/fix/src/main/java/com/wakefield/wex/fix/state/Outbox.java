@@ -10,6 +10,7 @@ import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.FixCopiedMessageEncoder;
 import com.wakefield.wex.protocol.codec.FixOrderDecoder;
 import com.wakefield.wex.protocol.codec.FixOrderMessageEncoder;
+import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.replication.log.OutputAppender;
 import java.util.zip.CRC32C;
@@ -30,6 +31,7 @@ final class Outbox {
     private @Nullable OutputAppender output;
     private long timestampNs;
     private boolean isFill;
+    private int routeNumber;
     private int orderAttributesLength;
     private int exchangeAttributesLength;
 
@@ -53,6 +55,7 @@ final class Outbox {
         buffer.setMemory(Frame.HEADER_LENGTH, FixOrderMessageEncoder.BLOCK_LENGTH, (byte) 0);
         orderAttributesLength = 0;
         exchangeAttributesLength = 0;
+        routeNumber = Routes.NO_ROUTE;
         isFill = msgType == FIX44MsgTypes.ExecutionReport && subtype == ExecTypeValues.Trade;
         return message.msgType((byte) msgType).subtype((byte) subtype).transactNs(timestampNs);
     }
@@ -61,6 +64,12 @@ final class Outbox {
         buffer.putBytes(
                 message.order().offset(), order.read().buffer(), order.read().offset(), FixOrderDecoder.ENCODED_LENGTH);
         setOrderAttributes(order.getAttributes());
+        routeNumber = order.getRouteNumber();
+    }
+
+    /** Routes the message to the sender of {@code request}, instead of that of the order. */
+    void replyTo(SessionState session, FixRequestInputDecoder request) {
+        routeNumber = session.pendingRequests.getRouteNumber(request);
     }
 
     void setOrderAttributes(Attributes attributes) {
@@ -80,7 +89,9 @@ final class Outbox {
         }
         buffer.putBytes(message.limit() + orderAttributesLength, exchangeAttributes, 0, exchangeAttributesLength);
         Frame.encode(message, buffer, 0, orderAttributesLength + exchangeAttributesLength);
-        return sendReport(session, frame.wrap(buffer, 0), isFill);
+        long index = sendReport(session, frame.wrap(buffer, 0), isFill);
+        session.routes.assignRoute(index, routeNumber);
+        return index;
     }
 
     /** Sends {@code dropCopy} a message of the session of {@code report}; see FixCopiedMessage. */

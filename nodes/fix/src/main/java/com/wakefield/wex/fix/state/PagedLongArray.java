@@ -45,8 +45,12 @@ final class PagedLongArray {
     }
 
     void clear() {
-        freePages(0, length + VALUES_PER_PAGE);
-        length = 0;
+        truncate(0);
+    }
+
+    void truncate(long newLength) {
+        freePages(newLength, length + VALUES_PER_PAGE);
+        length = newLength;
     }
 
     static long getPageStart(long index) {

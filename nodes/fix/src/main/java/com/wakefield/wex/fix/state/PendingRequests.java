@@ -42,7 +42,8 @@ final class PendingRequests {
     private static final int MASS_CANCEL_OFFSET = NEXT_DUPLICATE_OFFSET + Long.BYTES;
     private static final int TARGET_KEY_OFFSET = MASS_CANCEL_OFFSET + Long.BYTES;
     private static final int SEQUENCE_OFFSET = TARGET_KEY_OFFSET + Long.BYTES;
-    private static final int RECORD_LENGTH = SEQUENCE_OFFSET + Long.BYTES;
+    private static final int ROUTE_NUMBER_OFFSET = SEQUENCE_OFFSET + Long.BYTES;
+    private static final int RECORD_LENGTH = ROUTE_NUMBER_OFFSET + Long.BYTES;
 
     // A mass cancel has a second record: its first login number, then a bit for each partition that has answered.
     private static final int ANSWER_BITS_OFFSET = Long.BYTES;
@@ -201,6 +202,11 @@ final class PendingRequests {
         }
     }
 
+    /** Returns the route of {@code request}, which is the selected request or an input that is being applied. */
+    int getRouteNumber(FixRequestInputDecoder request) {
+        return request == decoder ? (int) arena.getLong(selectedAddress + ROUTE_NUMBER_OFFSET) : request.routeNumber();
+    }
+
     /** Returns the key of the first ClOrdID of the order that a cancel or replace names. */
     long getTargetKey() {
         return arena.getLong(selectedAddress + TARGET_KEY_OFFSET);
@@ -280,6 +286,7 @@ final class PendingRequests {
     private long copyInput(FixRequestInputDecoder input) {
         long address = arena.allocate(RECORD_LENGTH);
         arena.getBuffer(address).putBytes(Arena.getOffset(address), input.buffer(), input.offset(), INPUT_LENGTH);
+        arena.putLong(address + ROUTE_NUMBER_OFFSET, input.routeNumber());
         size += SideCancelProcessor.isPartOfSideCancel(input) ? 0 : 1;
         return address;
     }

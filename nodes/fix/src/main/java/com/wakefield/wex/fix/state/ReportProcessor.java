@@ -21,7 +21,6 @@ import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import java.util.stream.LongStream;
-import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
 
 /** Applies native reports: it updates orders and pending requests, and sends the corresponding FIX messages. */
@@ -29,12 +28,14 @@ final class ReportProcessor {
     private final FixState state;
     private final Outbox outbox;
     private final RequestProcessor requests;
+    private final TradeCancelProcessor tradeCancels;
     private final AttributeDecoder attributes = new AttributeDecoder();
 
     ReportProcessor(FixState state, Outbox outbox, RequestProcessor requests) {
         this.state = state;
         this.outbox = outbox;
         this.requests = requests;
+        this.tradeCancels = new TradeCancelProcessor(state, outbox);
     }
 
     void onReport(SessionState session, ReportDecoder report) {
@@ -101,6 +102,7 @@ final class ReportProcessor {
             onReport(dropCopy, report);
             return;
         }
+        long previousSequence = Math.max(0, dropCopy.getLastSequence(report));
         if (!tryAdvanceStream(dropCopy, report) || dropCopy.isReread(report)) {
             return;
         }
@@ -111,6 +113,7 @@ final class ReportProcessor {
             case NOTICE -> {
                 long newsIndex = source.events.findFirstIndex(report.partition(), sequence);
                 LongStream.rangeClosed(newsIndex, source.events.getLastIndexOfNotice(newsIndex))
+                        .filter(index -> source.events.findCanceledSequence(index) <= previousSequence)
                         .forEach(index -> outbox.sendCopy(dropCopy, report, index, 0));
             }
             default -> {}
@@ -177,6 +180,9 @@ final class ReportProcessor {
         if (!session.getIdentity().isDropCopy()) {
             session.events.addEvent(report.partition(), report.reportSequence(), index);
         }
+        if (report.reportType() == ReportType.FILLED) {
+            session.fills.addFill(report, index);
+        }
         if (pending != null) {
             requests.completeRequest(session);
         }
@@ -192,16 +198,20 @@ final class ReportProcessor {
         long lastSurvivingSequence = notice.previousOrderId();
         String text = formatNewsPrefix(notice) + " are void, and its open orders are canceled";
         long newsIndex = outbox.sendReport(session, SessionMessages.createMessage(FIX44MsgTypes.News, text), true);
-        MutableLong lastIndex = new MutableLong(newsIndex);
+        tradeCancels.cancelVoidFills(session, notice);
         session.getOrders(notice.session())
                 .forEachOpenOrderAcceptedAfter(notice.partition(), lastSurvivingSequence, order -> {
                     order.update().status((byte) OrdStatusValues.Canceled).leavesQuantity(0);
                     outbox.startOrderMessage(FIX44MsgTypes.ExecutionReport, ExecTypeValues.Canceled)
                             .reason(notice.reasonRaw())
                             .execSequence(++session.ownExecIdCount);
-                    lastIndex.set(sendEvent(session, order, false));
+                    sendEvent(session, order, false);
                 });
-        session.events.addNotice(notice.partition(), notice.reportSequence(), newsIndex, lastIndex.get());
+        session.events.addNotice(
+                notice.partition(),
+                notice.reportSequence(),
+                newsIndex,
+                session.getMessageStore().getLastIndex());
     }
 
     /** Valid reports have followed such a notice by the time of its News, so that names both ends of the void ones. */
@@ -299,7 +309,7 @@ final class ReportProcessor {
             return;
         }
         if (pending.msgType() == FIX44MsgTypes.OrderMassCancelRequest) {
-            requests.startMassCancelReport(pending)
+            requests.startMassCancelReport(session, pending)
                     .transactNs(report.timestampNs())
                     .lastQuantity((int) session.pendingRequests.getCanceledCount());
             outbox.sendOrderMessage(session);

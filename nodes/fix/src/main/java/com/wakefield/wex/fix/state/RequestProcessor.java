@@ -153,7 +153,7 @@ final class RequestProcessor {
             case REPLACE ->
                 outbox.startOrderMessage(
                         FIX44MsgTypes.OrderCancelReject, CxlRejResponseToValues.OrderCancelReplaceRequest);
-            default -> startMassCancelReport(input);
+            default -> startMassCancelReport(session, input);
         };
         if (order == null) {
             describeRejectedOrder(input, message.order());
@@ -169,10 +169,11 @@ final class RequestProcessor {
         if (reason == FixReason.BUSY.getCode()) {
             state.getListener().onBusyReply();
         }
+        outbox.replyTo(session, input);
         return message.reason(reason).execSequence(++session.ownExecIdCount);
     }
 
-    FixOrderMessageEncoder startMassCancelReport(FixRequestInputDecoder input) {
+    FixOrderMessageEncoder startMassCancelReport(SessionState session, FixRequestInputDecoder input) {
         long symbol = input.request().symbol();
         FixOrderMessageEncoder message = outbox.startOrderMessage(
                 FIX44MsgTypes.OrderMassCancelReport,
@@ -180,6 +181,7 @@ final class RequestProcessor {
                         ? MassCancelRequestTypeValues.CancelAllOrders
                         : MassCancelRequestTypeValues.CancelOrdersForASecurity);
         ClOrdIds.copyId(input, message.order().symbol(symbol).side(input.side()));
+        outbox.replyTo(session, input);
         return message.liquidity((short) (state.getFormat().isBefore(FixFormat.V5) ? 0 : 1));
     }
 
@@ -235,6 +237,7 @@ final class RequestProcessor {
         ClOrdIds.copyId(input, order.update());
         order.setFlags(input.request().flags(), state.getFormat());
         order.setAttributes(attributes);
+        order.setRouteNumber(input.routeNumber());
         if (reason == NO_REASON) {
             order.update()
                     .status((byte) OrdStatusValues.PendingNew)
@@ -448,6 +451,7 @@ final class RequestProcessor {
         if (order == null || !order.hasClOrdId()) {
             ClOrdIds.copyTargetId(input, message.order());
         }
+        outbox.replyTo(session, input);
         outbox.sendOrderMessage(session);
     }
 

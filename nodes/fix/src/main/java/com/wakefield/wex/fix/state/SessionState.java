@@ -24,6 +24,8 @@ public final class SessionState {
     final RefusedClOrdIds refusedClOrdIds;
     final UnresolvedAliases unresolvedAliases;
     final EventIndex events;
+    final FillLog fills;
+    final Routes routes;
     final SideCancels sideCancels;
     final UnsentCancels unsentCancels = new UnsentCancels();
     final DeferredInputs deferredInputs = new DeferredInputs();
@@ -78,6 +80,8 @@ public final class SessionState {
         this.refusedClOrdIds = new RefusedClOrdIds(arena, hashSeed);
         this.unresolvedAliases = new UnresolvedAliases(arena, hashSeed);
         this.events = new EventIndex(arena, hashSeed);
+        this.fills = new FillLog(arena, hashSeed);
+        this.routes = new Routes(arena, hashSeed);
         this.sideCancels = new SideCancels(arena, hashSeed);
         this.messageStore = new MessageStore(arena, hashSeed);
     }
@@ -92,6 +96,11 @@ public final class SessionState {
 
     public MessageStore getMessageStore() {
         return messageStore;
+    }
+
+    /** Returns the routes of the session's requests, in the order of their numbers from 1. */
+    public List<String> listRoutes() {
+        return routes.listRoutes();
     }
 
     /** Returns the number of the newest native login, or 0 if the session has never logged on. */
@@ -245,6 +254,8 @@ public final class SessionState {
         refusedClOrdIds.writeTo(output);
         unresolvedAliases.writeTo(output);
         events.writeTo(output);
+        fills.writeTo(output);
+        routes.writeTo(output);
         sideCancels.writeTo(output);
         unsentCancels.writeTo(output);
         deferredInputs.writeTo(output);
@@ -283,6 +294,8 @@ public final class SessionState {
         refusedClOrdIds.readFrom(input);
         unresolvedAliases.readFrom(input);
         events.readFrom(input);
+        fills.readFrom(input);
+        routes.readFrom(input);
         sideCancels.readFrom(input);
         unsentCancels.readFrom(input);
         deferredInputs.readFrom(input);

@@ -158,7 +158,7 @@ final class SideCancelProcessor {
             if (finished.isDuplicate) {
                 requests.answerDuplicate(session, input);
             } else {
-                requests.startMassCancelReport(input).lastQuantity(finished.canceledCount);
+                requests.startMassCancelReport(session, input).lastQuantity(finished.canceledCount);
                 outbox.sendOrderMessage(session);
             }
             requests.completeRequest(session);

@@ -33,12 +33,7 @@ class RecoveryNoticeTest {
     @ParameterizedTest
     @CsvSource({"1,2", "2,1"})
     void shouldSendADropCopyTheSameNewsAndCancelWhicheverLoginIsAhead(int firstReceiver, int secondReceiver) {
-        for (int session : List.of(TRADER, DROP_COPY)) {
-            shard.applyInput(Frame.encodeForVersion(
-                    new FixAccountInputEncoder(),
-                    ProtocolVersion.CURRENT,
-                    account -> account.session(session).dropCopy(Booleans.encode(session == DROP_COPY))));
-        }
+        createSessions();
 
         for (int receiver : List.of(firstReceiver, secondReceiver)) {
             shard.applyReport(
@@ -89,14 +84,69 @@ class RecoveryNoticeTest {
         assertThat(shard.formatMessages(DROP_COPY, 5).map(message -> message.replace('\001', '|')))
                 .satisfiesExactly(
                         news -> assertThat(news).contains("after ExecID 1-0-2 are void"),
+                        tradeCancel ->
+                                assertThat(tradeCancel).contains("|17=1-0-3-H|19=1-0-3|150=H|", "|14=30|", "|32=70|"),
                         cancel -> assertThat(cancel)
                                 .contains("|150=4|", "|37=1000|", "|38=100|", "|40=2|44=10.00|", "|14=30|"));
     }
 
-    /** In a notice, {@code previousOrderId} says that report 2 is the last to survive. */
+    @Test
+    void shouldNotCancelAFillAtADropCopyThatHasNotHadIt() {
+        createSessions();
+        applyReport(TRADER, 1, ReportType.ACCEPTED, 100, 100);
+        applyReport(TRADER, 3, ReportType.FILLED, 30, 70);
+        applyReport(TRADER, 4, ReportType.FILLED, 20, 50);
+        applyReport(DROP_COPY, 1, ReportType.ACCEPTED, 100, 100);
+        applyReport(DROP_COPY, 3, ReportType.FILLED, 30, 70);
+
+        applyReport(DROP_COPY, 1_003, ReportType.NOTICE, 0, 0);
+
+        assertThat(listCanceledExecIds(TRADER)).containsExactly("1-0-4", "1-0-3");
+        assertThat(listCanceledExecIds(DROP_COPY)).containsExactly("1-0-3");
+    }
+
+    @Test
+    void shouldCancelEachFillOnceInRepeatedRecoveriesAndThroughSnapshots() throws IOException {
+        createSessions();
+        applyReport(TRADER, 1, ReportType.ACCEPTED, 100, 100);
+        applyReport(TRADER, 2, ReportType.FILLED, 30, 70);
+        for (long sequence : List.of(3L, 1_004L)) {
+            applyReport(TRADER, sequence, ReportType.FILLED, 70, 0);
+            shard.restoreSnapshot(shard.writeSnapshot());
+            applyReport(TRADER, sequence + 1_000, ReportType.NOTICE, 0, 0);
+        }
+
+        assertThat(listCanceledExecIds(TRADER)).containsExactly("1-0-3", "1-0-1004");
+        assertThat(shard.formatMessages(TRADER, 1).map(message -> message.replace('\001', '|')))
+                .last()
+                .asString()
+                .contains("|150=H|39=1|", "|151=70|14=30|");
+    }
+
+    private void createSessions() {
+        for (int session : List.of(TRADER, DROP_COPY)) {
+            shard.applyInput(Frame.encodeForVersion(
+                    new FixAccountInputEncoder(),
+                    ProtocolVersion.CURRENT,
+                    account -> account.session(session).dropCopy(Booleans.encode(session == DROP_COPY))));
+        }
+    }
+
+    private List<String> listCanceledExecIds(int session) {
+        return shard.formatMessages(session, 1)
+                .filter(message -> message.contains("\001150=H\001"))
+                .map(message -> message.replaceFirst("(?s).*\00119=([^\001]+).*", "$1"))
+                .toList();
+    }
+
     private void applyNativeReport(long reportSequence, ReportType type, int quantity, int leavesQuantity) {
+        applyReport(DROP_COPY, reportSequence, type, quantity, leavesQuantity);
+    }
+
+    /** In a notice, {@code previousOrderId} says that report 2 is the last to survive. */
+    private void applyReport(int receiver, long reportSequence, ReportType type, int quantity, int leavesQuantity) {
         shard.applyReport(
-                DROP_COPY,
+                receiver,
                 report -> report.reportType(type)
                         .session(TRADER)
                         .reportSequence(reportSequence)

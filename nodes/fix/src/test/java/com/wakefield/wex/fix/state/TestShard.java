@@ -9,6 +9,7 @@ import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.codec.FixCopiedMessageDecoder;
 import com.wakefield.wex.protocol.codec.FixReportInputEncoder;
+import com.wakefield.wex.protocol.codec.FixTradeCancelMessageDecoder;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.transport.Clock;
 import java.io.ByteArrayInputStream;
@@ -67,7 +68,7 @@ final class TestShard implements AutoCloseable {
         return LongStream.range(firstSeqNum, store.getNextSeqNum()).mapToObj(seqNum -> {
             Frame message = readMessage(store, store.getIndex(seqNum));
             return ISO_8859_1
-                    .decode(formatter.format(target, seqNum, message, MessageFormatter.NOT_RESENT, false))
+                    .decode(formatter.format(target, seqNum, message, "", MessageFormatter.NOT_RESENT, false))
                     .toString();
         });
     }
@@ -78,6 +79,9 @@ final class TestShard implements AutoCloseable {
                 ? store.getOpenBlock()
                 : outputBlocks.get((int) store.getBlockPosition(index));
         Frame message = new Frame().wrap(block, MessageStore.getSlotOffset(index) + MessageStore.FRAME_OFFSET);
+        if (message.getType() == FixTradeCancelMessageDecoder.TEMPLATE_ID) {
+            TradeCancelResolver.resolveMessage(message, readMessage(store, TradeCancelResolver.getFillIndex(message)));
+        }
         if (message.getType() != FixCopiedMessageDecoder.TEMPLATE_ID) {
             return message;
         }

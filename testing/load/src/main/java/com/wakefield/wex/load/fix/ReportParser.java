@@ -40,13 +40,15 @@ final class ReportParser {
         this.session = session;
     }
 
-    /** Returns the report, which is valid until the next call, or null for the answer to a retry. */
+    /** Returns the report, which is valid until the next call, or null for the answer to a retry or a trade cancel. */
     @Nullable
     ReportDecoder parseMessage(char msgType, Fields fields) {
         char execType =
                 msgType == FIX44MsgTypes.ExecutionReport ? fields.getChar(FIX44Tags.ExecType) : ExecTypeValues.Rejected;
         short reasonCode = (short) getOptionalNumber(fields, WexTags.REASON_CODE);
-        if (execType == ExecTypeValues.OrderStatus || reasonCode == FixReason.DUPLICATE_CL_ORD_ID.getCode()) {
+        if (execType == ExecTypeValues.OrderStatus
+                || execType == ExecTypeValues.TradeCancel
+                || reasonCode == FixReason.DUPLICATE_CL_ORD_ID.getCode()) {
             return null;
         }
         buffer.setMemory(Frame.HEADER_LENGTH, ReportEncoder.BLOCK_LENGTH, (byte) 0);

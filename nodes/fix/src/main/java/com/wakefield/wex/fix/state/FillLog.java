@@ -1,0 +1,80 @@
+package com.wakefield.wex.fix.state;
+
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.function.Consumer;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** The fills that a session has stored today and that still stand, for each native stream in its order. */
+final class FillLog {
+    private static final int ENTRY_LENGTH = 4;
+
+    private final Arena arena;
+    private final long hashSeed;
+    private final Long2ObjectHashMap<PagedLongArray> entriesByStream = new Long2ObjectHashMap<>();
+
+    record Fill(long reportSequence, long messageIndex, long firstOrderId, int quantity, int price) {}
+
+    FillLog(Arena arena, long hashSeed) {
+        this.arena = arena;
+        this.hashSeed = hashSeed;
+    }
+
+    void addFill(ReportDecoder fill, long messageIndex) {
+        PagedLongArray entries = getEntries(getStreamKey(fill));
+        entries.append(fill.reportSequence());
+        entries.append(messageIndex);
+        entries.append(fill.firstOrderId());
+        entries.append(((long) fill.quantity() << Integer.SIZE) | Integer.toUnsignedLong(fill.price()));
+    }
+
+    /** Removes the fills after {@code reportSequence} in the stream of {@code report}, newest first. */
+    void removeFillsAfter(ReportDecoder report, long reportSequence, Consumer<Fill> action) {
+        PagedLongArray entries = getEntries(getStreamKey(report));
+        long start = entries.getLength() - ENTRY_LENGTH;
+        for (; start >= 0 && entries.get(start) > reportSequence; start -= ENTRY_LENGTH) {
+            long trade = entries.get(start + 3);
+            action.accept(new Fill(
+                    entries.get(start),
+                    entries.get(start + 1),
+                    entries.get(start + 2),
+                    (int) (trade >> Integer.SIZE),
+                    (int) trade));
+        }
+        entries.truncate(start + ENTRY_LENGTH);
+    }
+
+    /** Removes all fills. A reset under {@link FixFormat#V2} reuses the indexes of the stored messages. */
+    void clear() {
+        entriesByStream.values().forEach(PagedLongArray::clear);
+    }
+
+    void writeTo(DataOutput output) throws IOException {
+        output.writeInt(entriesByStream.size());
+        for (long streamKey : entriesByStream.keySet()) {
+            output.writeLong(streamKey);
+            getEntries(streamKey).writeTo(output);
+        }
+    }
+
+    void readFrom(DataInput input) throws IOException {
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            getEntries(input.readLong()).readFrom(input);
+        }
+    }
+
+    private static long getStreamKey(ReportDecoder report) {
+        return ((long) report.session() << Integer.SIZE) | report.partition();
+    }
+
+    private PagedLongArray getEntries(long streamKey) {
+        PagedLongArray entries = entriesByStream.get(streamKey);
+        if (entries == null) {
+            entries = new PagedLongArray(arena, hashSeed);
+            entriesByStream.put(streamKey, entries);
+        }
+        return entries;
+    }
+}

@@ -1,0 +1,46 @@
+package com.wakefield.wex.fix.state;
+
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.FixOrderDecoder;
+import com.wakefield.wex.protocol.codec.FixOrderMessageDecoder;
+import com.wakefield.wex.protocol.codec.FixOrderMessageEncoder;
+import com.wakefield.wex.protocol.codec.FixTradeCancelMessageDecoder;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/** Combines a stored FixTradeCancelMessage with the fill that it refers to. */
+final class TradeCancelResolver {
+    private TradeCancelResolver() {}
+
+    static long getFillIndex(Frame tradeCancel) {
+        return tradeCancel.decode(new FixTradeCancelMessageDecoder()).fillIndex();
+    }
+
+    /** Points {@code message}, a trade cancel in its slot, at a new slot with the resulting FixOrderMessage. */
+    static void resolveMessage(Frame message, Frame fill) {
+        FixTradeCancelMessageDecoder cancel = message.decode(new FixTradeCancelMessageDecoder());
+        UnsafeBuffer slot = new UnsafeBuffer(new byte[MessageStore.FRAME_OFFSET + fill.getLength()]);
+        slot.putLong(0, StoredMessageReader.getTimestampNs(message));
+        slot.putBytes(MessageStore.FRAME_OFFSET, fill.getBuffer(), fill.getOffset(), fill.getLength());
+        FixOrderMessageEncoder result = new FixOrderMessageEncoder()
+                .wrap(slot, MessageStore.FRAME_OFFSET + Frame.HEADER_LENGTH)
+                .subtype((byte) ExecTypeValues.TradeCancel)
+                .transactNs(cancel.transactNs())
+                .reason(cancel.reason())
+                .queuedUs(0);
+        if (cancel.order().status() != 0) {
+            slot.putBytes(
+                    result.order().offset(), cancel.buffer(), cancel.order().offset(), FixOrderDecoder.ENCODED_LENGTH);
+        } else {
+            // The order's later fills have been canceled already.
+            FixOrderMessageDecoder trade = fill.decode(new FixOrderMessageDecoder());
+            result.order()
+                    .filledQuantity(trade.order().filledQuantity() - trade.lastQuantity())
+                    .filledNotional(trade.order().filledNotional() - (long) trade.lastQuantity() * trade.lastPrice())
+                    .leavesQuantity(0)
+                    .status((byte) OrdStatusValues.Canceled);
+        }
+        message.wrap(slot, MessageStore.FRAME_OFFSET);
+    }
+}

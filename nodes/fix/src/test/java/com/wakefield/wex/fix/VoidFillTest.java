@@ -1,0 +1,114 @@
+package com.wakefield.wex.fix;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import com.wakefield.wex.client.TradingSession;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.protocol.ControlInputs;
+import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.replication.JournalSummary;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** An operator recovers a partition from a journal that lacks reported fills. */
+class VoidFillTest {
+    @AutoClose
+    private final TestExchange exchange = new TestExchange();
+
+    private final TestInitiator buyer = exchange.logOn("fix-1");
+    private final TestInitiator seller = exchange.logOn("fix-2");
+    private final TestInitiator dropCopy = exchange.logOn("fix-drop-copy-1");
+    private final List<NodeConfig> replicas = exchange.getConfig().getReplicas(0);
+
+    @Test
+    void shouldCancelTheVoidFillsOfBothSidesBeforeTheirOrders() {
+        buyer.enterOrder("11=A|1=account|115=FIRM");
+        sellShares("valid", 30);
+        buyer.expectMessage("150=F|14=30");
+        long keptPosition = readJournalEnd();
+        sellShares("void", 70);
+        Map<Integer, String> fill = buyer.expectMessage("150=F|14=100|39=2");
+        String execId = fill.get(FIX44Tags.ExecID);
+        List.of("150=0", "150=F", "150=F").forEach(dropCopy::expectMessage);
+
+        recoverPartition(keptPosition);
+
+        for (TestInitiator receiver : List.of(buyer, dropCopy)) {
+            expectReport(
+                    receiver,
+                    "150=H|11=A|1=account|17=" + execId + "-H|19=" + execId + "|32=70|31=10.00|527="
+                            + fill.get(FIX44Tags.SecondaryExecID) + "|14=30|151=70|39=1"
+                            + (receiver == buyer ? "|128=FIRM" : ""));
+            expectReport(receiver, "150=4|11=A|14=30|151=0");
+        }
+        expectReport(seller, "150=H|11=void|14=0|6=0");
+        seller.expectMessage("150=4|11=void|14=0");
+        seller.expectSilence();
+    }
+
+    @Test
+    void shouldCancelFillsWhoseMessagesAndOrdersHaveLeftMemory() {
+        buyer.enterOrder("11=A|38=10000");
+        long keptPosition = readJournalEnd();
+        int fillCount = 4_200;
+        List<String> execIds = new ArrayList<>();
+        for (int index = 0; index < fillCount; index++) {
+            execIds.add(sellShares("S" + index, 1).get(FIX44Tags.ExecID));
+        }
+
+        recoverPartition(keptPosition);
+
+        seller.expectMessage("35=B");
+        for (int index = fillCount - 1; index >= 0; index--) {
+            seller.expectMessage("150=H|14=0|11=S" + index + "|19=" + execIds.get(index) + (index == 0 ? "|39=4" : ""));
+        }
+    }
+
+    @Test
+    void shouldCancelTheVoidFillOfANativeOrderAtADropCopy() {
+        TradingSession session =
+                exchange.logInNatively(exchange.getAccount("native-1").credentials(), report -> {});
+        exchange.runForMs(100);
+        session.enter(1, Symbols.encode("ACME"), Side.BUY, 100, Prices.parse("10"), TimeInForce.DAY);
+        dropCopy.expectMessage("150=0|11=1");
+        long keptPosition = readJournalEnd();
+        sellShares("void", 40);
+        String execId = dropCopy.expectMessage("150=F|14=40").get(FIX44Tags.ExecID);
+
+        recoverPartition(keptPosition);
+
+        expectReport(dropCopy, "150=H|11=1|14=0|151=100|19=" + execId);
+        expectReport(dropCopy, "150=4|11=1|14=0");
+    }
+
+    private static void expectReport(TestInitiator receiver, String expected) {
+        Map<Integer, String> message = receiver.expectMessage("");
+        while (message.get(FIX44Tags.MsgType).equals("B")) {
+            message = receiver.expectMessage("");
+        }
+        assertThat(message).containsAllEntriesOf(FixText.parseFields(expected));
+    }
+
+    private Map<Integer, String> sellShares(String clOrdId, int quantity) {
+        seller.enterOrder("54=2|11=" + clOrdId + "|38=" + quantity);
+        return seller.expectMessage("150=F");
+    }
+
+    private long readJournalEnd() {
+        exchange.runForMs(100);
+        return JournalSummary.read(exchange.getDisk(replicas.get(0)), TestExchange.LOG_SIZES)
+                .getIntactPosition();
+    }
+
+    private void recoverPartition(long keptPosition) {
+        exchange.recoverReplicaSet(
+                replicas, keptPosition, ControlInputs.encodeAudit(1, "operator", "recover-partition"));
+    }
+}
