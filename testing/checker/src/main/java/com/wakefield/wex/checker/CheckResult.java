@@ -7,19 +7,18 @@ import com.wakefield.wex.checker.digest.Violations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
  * The verdict of a check. Its string form is the report for the user.
  *
- * @param undecidedCases missed limits that a delay outside the exchange may explain
  * @param omissions what the given data did not allow to be checked
  */
-public record CheckResult(
-        Digest digest, List<Violations> violations, List<Violations> undecidedCases, List<String> omissions) {
+public record CheckResult(Digest digest, List<Violations> violations, List<String> omissions) {
     public boolean isClean() {
-        return violations.isEmpty() && undecidedCases.isEmpty();
+        return violations.isEmpty();
     }
 
     @Override
@@ -34,27 +33,26 @@ public record CheckResult(
                 digest.histories().size(),
                 digest.journals().size()));
         omissions.forEach(omission -> lines.add("Not checked: " + omission));
-        for (Violations broken :
-                Stream.concat(undecidedCases.stream(), violations.stream()).toList()) {
+        for (Violations broken : violations) {
             lines.add(String.format(
                     Locale.ROOT,
-                    "%s %s (%s), count %,d:",
-                    broken.undecided() ? "UNDECIDED" : "VIOLATED",
+                    "VIOLATED %s (%s), count %,d:",
                     broken.promise(),
                     broken.promise().getStatement(),
                     broken.count()));
             broken.examples().forEach(example -> lines.add("  " + example));
         }
-        lines.add("Result: " + describeVerdict());
+        lines.add("Safety: " + describeVerdict(promise -> !promise.isTiming()));
+        lines.add("Timing: " + describeVerdict(Promise::isTiming));
+        lines.add("Result: " + describeVerdict(promise -> true));
         return String.join(System.lineSeparator(), lines);
     }
 
-    private String describeVerdict() {
-        String promises = " of " + Promise.values().length + " promises ";
-        if (!violations.isEmpty()) {
-            return "FAILED, " + violations.size() + promises + "violated";
-        }
-        return isClean() ? "clean" : "INCONCLUSIVE, " + undecidedCases.size() + promises + "undecided";
+    private String describeVerdict(Predicate<Promise> filter) {
+        long violatedCount =
+                violations.stream().map(Violations::promise).filter(filter).count();
+        long promiseCount = Stream.of(Promise.values()).filter(filter).count();
+        return violatedCount == 0 ? "clean" : "FAILED, " + violatedCount + " of " + promiseCount + " promises violated";
     }
 
     private long sumHistories(ToLongFunction<HistoryDigest> count) {

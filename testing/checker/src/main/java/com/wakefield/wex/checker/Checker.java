@@ -1,16 +1,11 @@
 package com.wakefield.wex.checker;
 
-import static java.util.function.Predicate.not;
-
 import com.wakefield.wex.checker.digest.Digest;
 import com.wakefield.wex.checker.digest.HistoryDigest;
-import com.wakefield.wex.checker.digest.OrderTiming;
 import com.wakefield.wex.checker.digest.Promise;
-import com.wakefield.wex.checker.digest.Violations;
 import com.wakefield.wex.checker.history.Futures;
 import com.wakefield.wex.checker.history.History;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
@@ -41,7 +36,11 @@ public final class Checker {
                 TimeUnit.NANOSECONDS.toMillis(digest.histories().stream()
                         .mapToLong(HistoryDigest::pausedNs)
                         .sum()));
-        addUnjudgedOrders(digest, findings);
+        findings.addOmission(
+                "deadlines of orders whose arrival at the exchange is unknown",
+                digest.histories().stream()
+                        .mapToLong(history -> history.orderTiming().untimedCount())
+                        .sum());
         DigestComparison comparison = new DigestComparison(digest, findings);
         comparison.compareReceivers();
         if (!digest.journals().isEmpty()) {
@@ -54,12 +53,7 @@ public final class Checker {
                     remote.histories().size());
             EventReplay.checkEvents(histories, digest.histories(), executor, findings);
         }
-        List<Violations> cases = findings.getViolations();
-        return new CheckResult(
-                digest,
-                cases.stream().filter(not(Violations::undecided)).toList(),
-                cases.stream().filter(Violations::undecided).toList(),
-                findings.getOmissions());
+        return new CheckResult(digest, findings.getViolations(), findings.getOmissions());
     }
 
     /** Digests local data only. The journals' replays also check the feeds of the histories in {@code remote}. */
@@ -69,24 +63,5 @@ public final class Checker {
         List<HistoryDigest> allHistories =
                 remote.merge(new Digest(historyDigests, List.of())).histories();
         return new Digest(historyDigests, JournalDigester.computeDigests(journals, allHistories, executor));
-    }
-
-    private static void addUnjudgedOrders(Digest digest, Findings findings) {
-        OrderTiming timing = digest.histories().stream()
-                .map(HistoryDigest::orderTiming)
-                .reduce(OrderTiming.NONE, OrderTiming::merge);
-        findings.addOmission(
-                "send times of orders that were behind a backlog or a disconnection", timing.untimedCount());
-        String description = String.format(
-                Locale.ROOT,
-                "orders, of %,d, that took up to %,d us, which the generator's lag or a retransmission may explain",
-                timing.timedCount(),
-                TimeUnit.NANOSECONDS.toMicros(timing.maxUndecidedDelayNs()));
-        if (timing.preventsVerdict()) {
-            findings.addViolations(
-                    List.of(new Violations(Promise.QUEUE_LIMIT, timing.undecidedCount(), List.of(description), true)));
-        } else {
-            findings.addOmission(description, timing.undecidedCount());
-        }
     }
 }

@@ -11,20 +11,15 @@ import java.util.Map;
 /** Collects violations in bounded memory, and notes on what could not be checked. Not thread-safe. */
 final class Findings {
     private final Map<Promise, Violations> violations = new EnumMap<>(Promise.class);
-    private final Map<Promise, Violations> undecidedCases = new EnumMap<>(Promise.class);
+
     private final List<String> omissions = new ArrayList<>();
 
     void addViolation(Promise promise, String example) {
-        addViolation(promise, example, false);
-    }
-
-    void addViolation(Promise promise, String example, boolean undecided) {
-        addViolations(List.of(new Violations(promise, 1, List.of(example), undecided)));
+        addViolations(List.of(new Violations(promise, 1, List.of(example))));
     }
 
     void addViolations(List<Violations> additions) {
-        additions.forEach(addition -> (addition.undecided() ? undecidedCases : violations)
-                .merge(addition.promise(), addition, Violations::merge));
+        additions.forEach(addition -> violations.merge(addition.promise(), addition, Violations::merge));
     }
 
     void addOmission(String omission) {
@@ -42,11 +37,8 @@ final class Findings {
         return !violations.isEmpty();
     }
 
-    /** Includes the undecided cases of the promises that have no certain violation. */
     List<Violations> getViolations() {
-        Map<Promise, Violations> result = new EnumMap<>(undecidedCases);
-        result.putAll(violations);
-        return List.copyOf(result.values());
+        return List.copyOf(violations.values());
     }
 
     List<String> getOmissions() {

@@ -13,13 +13,12 @@ import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
-import java.util.ArrayDeque;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Compares each order's sequencing timestamp with the time at which its client wrote it to the socket. Unlike
+ * Compares each order's sequencing timestamp with its deadline, from the time at which its client sent it. Unlike
  * {@code queuedUs}, this does not depend on the exchange's own measurement.
  */
 final class SequencingDelayChecker implements HistoryListener {
@@ -31,51 +30,54 @@ final class SequencingDelayChecker implements HistoryListener {
     /** Histories of the second release have a FIX session's timestamps in whole seconds, which time nothing. */
     private static final long RELEASED_FIX_RESOLUTION_NS = SECONDS.toNanos(1);
 
-    /** Longer than a link remembers the round trips from which it estimates its path delay. */
-    private static final long LAG_WINDOW_NS = SECONDS.toNanos(1);
+    /** Two hosts' clocks drift apart by at most 200 parts per million. */
+    private static final int CLOCK_DRIFT_DIVISOR = 5_000;
 
-    /** A generator that is further behind its schedule is overloaded, which says nothing about its host. */
-    private static final long MAX_DERIVED_TRANSIT_NS = MILLISECONDS.toNanos(250);
+    private static final long NO_STATED_DELAY = 0;
 
     private final Findings findings;
     private final Int2ObjectHashMap<Session> sessions = new Int2ObjectHashMap<>();
-
-    /** By partition, an upper bound of the primary's clock less the client's, plus the fastest delivery. */
-    private final Long2LongHashMap offsetsByPartition = new Long2LongHashMap(Long.MAX_VALUE);
-
+    private final Int2ObjectHashMap<ClockOffset> offsetsByPartition = new Int2ObjectHashMap<>();
     private Flush nextFlush = new Flush();
     private long retransmissionDelayNs;
-    private long timedCount;
-    private long undecidedCount;
-    private long maxUndecidedDelayNs;
     private long untimedCount;
 
     /**
-     * The flushes of the last {@link #LAG_WINDOW_NS} whose lag no later one has reached, so the first has the highest.
+     * The write of some requests, and the limits of those that state none. An order that is answered first was not
+     * late.
      */
-    private final ArrayDeque<Flush> laggingFlushes = new ArrayDeque<>();
-
-    /** The limits of {@link HistoryListener#onFlush}. The deadlines are infinite until that record. */
     private static final class Flush {
-        long deadlineNs = Long.MAX_VALUE;
-
-        /** An order between the two deadlines may have been delayed outside the exchange. */
-        long extendedDeadlineNs = Long.MAX_VALUE;
-
+        boolean isRecorded;
         long timeNs;
+        long maxDelayNs;
         int maxBacklogCount;
-        long earliestIntendedTimeNs = Long.MAX_VALUE;
 
-        /** Returns how late the generator itself was, which shows its host's pauses but no wait in the exchange. */
-        long getLagNs() {
-            return timeNs - Math.min(timeNs, earliestIntendedTimeNs);
+        void record(long newTimeNs, long newMaxDelayNs, int newMaxBacklogCount) {
+            isRecorded = true;
+            timeNs = newTimeNs;
+            maxDelayNs = newMaxDelayNs;
+            maxBacklogCount = newMaxBacklogCount;
         }
     }
 
-    private record Request(long intendedTimeNs, Flush flush, int backlogCount) {}
+    /**
+     * An upper bound of a primary's clock less the client's, as of {@code timeNs}. It includes the fastest delivery.
+     */
+    private static final class ClockOffset {
+        long offsetNs = Long.MAX_VALUE / 2;
+        long timeNs;
+    }
+
+    private record Request(long intendedTimeNs, Flush flush, long statedDelayNs, int backlogCount) {}
 
     private static final class Session {
         final Long2ObjectHashMap<Request> unansweredRequests = new Long2ObjectHashMap<>();
+        long statedDelayNs = NO_STATED_DELAY;
+
+        /** While the client library holds the requests: their write at the next login. */
+        @Nullable
+        Flush nextLogin;
+
         long lastRequestId;
         long lastInterruptedRequestId;
         boolean isFix;
@@ -86,7 +88,7 @@ final class SequencingDelayChecker implements HistoryListener {
     }
 
     OrderTiming getTiming() {
-        return new OrderTiming(timedCount, undecidedCount, maxUndecidedDelayNs, untimedCount);
+        return new OrderTiming(untimedCount);
     }
 
     @Override
@@ -95,22 +97,30 @@ final class SequencingDelayChecker implements HistoryListener {
     }
 
     @Override
+    public void onMaxOrderDelay(int sessionNumber, long maxDelayNs, long timeNs) {
+        Session session = getSession(sessionNumber);
+        session.statedDelayNs = maxDelayNs;
+        if (maxDelayNs == NO_STATED_DELAY && session.nextLogin == null) {
+            session.nextLogin = new Flush();
+        } else if (maxDelayNs != NO_STATED_DELAY && session.nextLogin != null) {
+            session.nextLogin.record(timeNs, maxDelayNs, Integer.MAX_VALUE);
+            session.nextLogin = null;
+        }
+    }
+
+    @Override
     public void onRequest(int sessionNumber, RequestDecoder request, Attributes attributes, long timeNs) {
         Session session = getSession(sessionNumber);
         session.lastRequestId = request.requestId();
-        nextFlush.earliestIntendedTimeNs = Math.min(nextFlush.earliestIntendedTimeNs, timeNs);
+        Flush flush = session.nextLogin == null ? nextFlush : session.nextLogin;
         session.unansweredRequests.put(
-                request.requestId(), new Request(timeNs, nextFlush, session.unansweredRequests.size()));
+                request.requestId(),
+                new Request(timeNs, flush, session.statedDelayNs, session.unansweredRequests.size()));
     }
 
     @Override
     public void onFlush(long maxTransitNs, int maxBacklogCount, long timeNs) {
-        nextFlush.timeNs = timeNs;
-        long derivedTransitNs = Math.min(maxTransitNs + updateRecentLagNs(nextFlush), MAX_DERIVED_TRANSIT_NS);
-        nextFlush.deadlineNs = timeNs + maxTransitNs + MAX_QUEUED_NS;
-        nextFlush.extendedDeadlineNs = Math.max(
-                nextFlush.deadlineNs, timeNs + Math.max(derivedTransitNs, retransmissionDelayNs) + MAX_QUEUED_NS);
-        nextFlush.maxBacklogCount = maxBacklogCount;
+        nextFlush.record(timeNs, MAX_QUEUED_NS + Math.max(maxTransitNs, retransmissionDelayNs), maxBacklogCount);
         nextFlush = new Flush();
     }
 
@@ -137,25 +147,20 @@ final class SequencingDelayChecker implements HistoryListener {
         long resolutionNs = session.isFix ? FIX_RESOLUTION_NS : 0;
         long sequencingNs =
                 report.timestampNs() - resolutionNs - updateOffsetNs(request, report, timeNs + resolutionNs);
-        if (!RequestTracker.isEffectOfOrderId(report.reportType())) {
+        Flush flush = request.flush;
+        if (!RequestTracker.isEffectOfOrderId(report.reportType()) || !flush.isRecorded) {
             return;
         }
-        // An order that is answered before its flush is recorded was not late.
-        if ((request.flush != nextFlush && request.backlogCount > request.flush.maxBacklogCount)
+        boolean statesDeadline = request.statedDelayNs != NO_STATED_DELAY;
+        if ((!statesDeadline && request.backlogCount > flush.maxBacklogCount)
                 || report.requestId() <= session.lastInterruptedRequestId) {
             untimedCount++;
-            return;
-        }
-        timedCount++;
-        if (sequencingNs > request.flush.extendedDeadlineNs) {
+        } else if (sequencingNs - flush.timeNs > (statesDeadline ? request.statedDelayNs : flush.maxDelayNs)) {
             findings.addViolation(
-                    Promise.QUEUE_LIMIT,
+                    Promise.DEADLINE,
                     "request " + report.requestId() + " of session " + receivingSession + " was " + report.reportType()
-                            + " at least " + NANOSECONDS.toMicros(sequencingNs - request.flush.timeNs)
+                            + " at least " + NANOSECONDS.toMicros(sequencingNs - flush.timeNs)
                             + " us after it was sent");
-        } else if (sequencingNs > request.flush.deadlineNs) {
-            undecidedCount++;
-            maxUndecidedDelayNs = Math.max(maxUndecidedDelayNs, sequencingNs - request.flush.timeNs);
         }
     }
 
@@ -163,25 +168,15 @@ final class SequencingDelayChecker implements HistoryListener {
      * An input is sequenced between its send time and its answer. If the bound contradicts that, a clock has changed.
      */
     private long updateOffsetNs(Request request, ReportDecoder answer, long answerTimeNs) {
+        ClockOffset offset = offsetsByPartition.computeIfAbsent(answer.partition(), unused -> new ClockOffset());
+        long offsetNs = offset.offsetNs + Math.abs(answerTimeNs - offset.timeNs) / CLOCK_DRIFT_DIVISOR;
         long maxOffsetNs = answer.timestampNs() - request.intendedTimeNs;
-        long offsetNs = offsetsByPartition.get(answer.partition());
         if (offsetNs > maxOffsetNs || offsetNs < answer.timestampNs() - answerTimeNs) {
-            offsetNs = maxOffsetNs;
-            offsetsByPartition.put(answer.partition(), offsetNs);
+            offset.offsetNs = maxOffsetNs;
+            offset.timeNs = answerTimeNs;
+            return maxOffsetNs;
         }
         return offsetNs;
-    }
-
-    /** Returns the highest lag of {@code flush} and the recent ones. A link can take such a pause for distance. */
-    private long updateRecentLagNs(Flush flush) {
-        while (!laggingFlushes.isEmpty() && laggingFlushes.getLast().getLagNs() <= flush.getLagNs()) {
-            laggingFlushes.removeLast();
-        }
-        laggingFlushes.add(flush);
-        while (flush.timeNs - laggingFlushes.getFirst().timeNs > LAG_WINDOW_NS) {
-            laggingFlushes.removeFirst();
-        }
-        return laggingFlushes.getFirst().getLagNs();
     }
 
     private Session getSession(int sessionNumber) {

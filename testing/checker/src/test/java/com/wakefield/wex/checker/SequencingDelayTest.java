@@ -7,16 +7,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.checker.digest.Violations;
 import com.wakefield.wex.checker.history.FixDelivery;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Each late order has {@code queuedUs} 0, as from an exchange that does not see the wait. */
+/**
+ * Each late order has {@code queuedUs} 0, as from an exchange that does not see the wait. Clock drift takes a few us
+ * off.
+ */
 class SequencingDelayTest {
     private static final long MAX_TRANSIT_NS = MILLISECONDS.toNanos(2);
     private static final int MAX_BACKLOG_COUNT = 1;
@@ -36,9 +39,9 @@ class SequencingDelayTest {
 
         assertThat(run.checkWithoutJournals().violations())
                 .containsExactly(new Violations(
-                        Promise.QUEUE_LIMIT,
+                        Promise.DEADLINE,
                         1,
-                        List.of("request 3 of session 1 was ACCEPTED at least 8000 us after it was sent")));
+                        List.of("request 3 of session 1 was ACCEPTED at least 7997 us after it was sent")));
     }
 
     @Test
@@ -51,62 +54,53 @@ class SequencingDelayTest {
     }
 
     @Test
-    void shouldAllowAsLongAsTheClientItselfWasPausedOnlyForASecond() {
+    void shouldNotExcuseOneLateOrderBecauseTheGeneratorLags() {
         ScriptedRun.Request order = run.sendOrder(BUYER, 2, 100);
-        run.advanceMs(20);
-        processAfterMs(order, 0);
-        processAfterMs(run.sendOrder(BUYER, 3, 100), 26);
-        processAfterMs(run.sendOrder(BUYER, 4, 100), 28);
-        run.advanceMs(1_000);
-        processAfterMs(run.sendOrder(BUYER, 5, 100), 8);
+        run.advanceMs(200);
 
-        assertThat(run.checkWithoutJournals().violations())
+        processAfterMs(order, 8);
+
+        assertThat(run.checkWithJournals().toString().lines())
+                .endsWith(
+                        "Safety: clean",
+                        "Timing: FAILED, 1 of 4 promises violated",
+                        "Result: FAILED, 1 of " + Promise.values().length + " promises violated");
+    }
+
+    @Test
+    void shouldJudgeAnOrderByTheDeadlineThatItStatesEvenBehindABacklog() {
+        recordMaxOrderDelayMs(30);
+        List<ScriptedRun.Request> orders = LongStream.rangeClosed(2, 6)
+                .mapToObj(orderId -> run.sendOrder(BUYER, orderId, 100))
+                .toList();
+        recordFlush();
+
+        run.advanceMs(30);
+        orders.subList(0, 4).forEach(run::processRequest);
+        run.advanceMs(1);
+        run.processRequest(orders.get(4));
+
+        CheckResult result = run.checkWithJournals();
+        assertThat(result.violations())
                 .flatExtracting(Violations::examples)
-                .containsExactly(
-                        "request 4 of session 1 was ACCEPTED at least 28000 us after it was sent",
-                        "request 5 of session 1 was ACCEPTED at least 8000 us after it was sent");
+                .singleElement()
+                .asString()
+                .startsWith("request 6 ");
+        assertThat(result.omissions()).isEmpty();
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {100, 101})
-    void shouldNotPassManyLateOrdersBecauseTheGeneratorLags(int lateCount) {
-        for (int index = 0; index < lateCount; index++) {
-            ScriptedRun.Request order = run.sendOrder(BUYER, 2 + index, 100);
-            run.advanceMs(200);
-            processAfterMs(order, 100);
-        }
+    @CsvSource({"30, 0", "31, 1"})
+    void shouldTimeAnOrderThatWaitedForALoginFromThatLogin(int delayMs, int violationCount) {
+        recordMaxOrderDelayMs(0);
+        ScriptedRun.Request order = run.sendOrder(BUYER, 2, 100);
+        recordFlush();
+        run.advanceMs(500);
+        recordMaxOrderDelayMs(30);
 
-        CheckResult result = run.checkWithJournals();
-        assertThat(result.violations()).isEmpty();
-        assertThat(result.toString())
-                .contains("orders, of " + (lateCount + 1) + ", that took up to 100,000 us")
-                .endsWith(lateCount > 100 ? "Result: INCONCLUSIVE, 1 of 17 promises undecided" : "Result: clean");
-    }
+        processAfterMs(order, delayMs);
 
-    @Test
-    void shouldCountAnOrderThatARetransmissionMayExplain() {
-        run.getWriter().recordRetransmissionDelay(MILLISECONDS.toNanos(250), run.getNowNs());
-        processAfterMs(run.sendOrder(BUYER, 2, 100), 7);
-        processAfterMs(run.sendOrder(BUYER, 3, 100), 8);
-        processAfterMs(run.sendOrder(BUYER, 4, 100), 255);
-        processAfterMs(run.sendOrder(BUYER, 5, 100), 256);
-
-        CheckResult result = run.checkWithJournals();
-        assertThat(result.omissions()).anyMatch(line -> line.matches("orders, of 5, that took up to 255,000 us.*: 2"));
-        assertThat(result.violations())
-                .flatExtracting(Violations::examples)
-                .containsExactly("request 5 of session 1 was ACCEPTED at least 256000 us after it was sent");
-    }
-
-    @Test
-    @ExpectedFailure(bug = 22, message = "the undecided promises")
-    void shouldGiveNoVerdictOnOneOrderThatWasLate() {
-        run.getWriter().recordRetransmissionDelay(MILLISECONDS.toNanos(250), run.getNowNs());
-        processAfterMs(run.sendOrder(BUYER, 2, 100), 200);
-
-        assertThat(run.checkWithJournals().violations())
-                .as("the undecided promises")
-                .anyMatch(Violations::undecided);
+        assertThat(run.checkWithJournals().violations()).hasSize(violationCount);
     }
 
     @Test
@@ -128,7 +122,7 @@ class SequencingDelayTest {
 
         assertThat(run.checkWithJournals().violations()).isEmpty();
         assertThat(run.checkWithJournals().omissions())
-                .contains("send times of orders that were behind a backlog or a disconnection: 1");
+                .contains("deadlines of orders whose arrival at the exchange is unknown: 1");
     }
 
     @Test
@@ -159,7 +153,7 @@ class SequencingDelayTest {
 
         assertThat(run.checkWithoutJournals().violations())
                 .flatExtracting(Violations::examples)
-                .containsExactly("request 3 of session 1 was ACCEPTED at least 19000 us after it was sent");
+                .containsExactly("request 3 of session 1 was ACCEPTED at least 18996 us after it was sent");
     }
 
     @Test
@@ -170,13 +164,17 @@ class SequencingDelayTest {
 
         assertThat(run.checkWithoutJournals().violations())
                 .flatExtracting(Violations::examples)
-                .containsExactly("request 3 of session 1 was ACCEPTED at least 8000 us after it was sent");
+                .containsExactly("request 3 of session 1 was ACCEPTED at least 7996 us after it was sent");
     }
 
     private void processAfterMs(ScriptedRun.Request request, int delayMs) {
         recordFlush();
         run.advanceMs(delayMs);
         run.processRequest(request);
+    }
+
+    private void recordMaxOrderDelayMs(int delayMs) {
+        run.getWriter().recordMaxOrderDelay(BUYER, MILLISECONDS.toNanos(delayMs), run.getNowNs());
     }
 
     private void recordFlush() {

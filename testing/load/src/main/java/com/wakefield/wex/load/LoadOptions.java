@@ -130,9 +130,9 @@ public final class LoadOptions {
     @Option(
             names = "--max-transit-ms",
             paramLabel = "MS",
-            description = "The network delay, above the lowest, that wex check allows an order besides its 5 ms "
-                    + "(default: " + SenderSettings.DEFAULT_MAX_TRANSIT_MS + "; off loopback, up to "
-                    + SenderSettings.REMOTE_RETRANSMISSION_DELAY_MS + " is undecided).")
+            description = "The network delay, above the lowest, that wex check allows a FIX order before its deadline "
+                    + "starts (default: " + SenderSettings.DEFAULT_MAX_TRANSIT_MS
+                    + " on loopback; elsewhere, FIX orders are not timed).")
     @Nullable
     Integer maxTransitMs;
 

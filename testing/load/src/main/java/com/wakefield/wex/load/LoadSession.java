@@ -39,6 +39,7 @@ final class LoadSession implements FixSessionListener {
     private @Nullable RequestSource source;
     private String lastDisconnectCause = "the gateway has not answered";
     private int unansweredCount;
+    private long recordedMaxDelayNs = -1;
 
     LoadSession(
             int index, SessionPlan plan, int tradingDay, EventLoop loop, HistoryWriter history, RequestMeter meter) {
@@ -111,8 +112,9 @@ final class LoadSession implements FixSessionListener {
         meter.onSend(measured, intendedTimeNs, partition, loop.getNowNs());
         trading.sendRequest(request, attributes);
         unansweredCount++;
+        recordMaxOrderDelay();
         history.recordRequest(account.session(), request, attributes, meter.getStartNs() + intendedTimeNs);
-        if (!trading.isLoggedIn()) {
+        if (!trading.isLoggedIn() && account.protocol().isFix()) {
             history.recordSendInterrupted(account.session(), loop.getNowNs());
         }
     }
@@ -158,9 +160,24 @@ final class LoadSession implements FixSessionListener {
     }
 
     @Override
+    public void onLogin() {
+        recordMaxOrderDelay();
+    }
+
+    @Override
     public void onDisconnect(String cause) {
-        history.recordSendInterrupted(account.session(), loop.getNowNs());
+        if (account.protocol().isFix()) {
+            history.recordSendInterrupted(account.session(), loop.getNowNs());
+        }
         lastDisconnectCause = cause;
         openedPartitions.clear();
+    }
+
+    private void recordMaxOrderDelay() {
+        long maxDelayNs = trading.getMaxOrderDelayNs();
+        if (maxDelayNs != recordedMaxDelayNs && !account.protocol().isFix()) {
+            recordedMaxDelayNs = maxDelayNs;
+            history.recordMaxOrderDelay(account.session(), maxDelayNs, loop.getNowNs());
+        }
     }
 }

@@ -32,6 +32,11 @@ record NativeSessionClient(TradingSession session) implements SessionClient {
     }
 
     @Override
+    public long getMaxOrderDelayNs() {
+        return session.isLoggedIn() ? session.getMaxOrderDelayNs() : 0;
+    }
+
+    @Override
     public void close() {
         session.close();
     }

@@ -113,7 +113,7 @@ final class Sender implements Runnable {
     public void run() {
         try (history;
                 loop) {
-            history.recordRetransmissionDelay(MILLISECONDS.toNanos(settings.retransmissionDelayMs()), loop.getNowNs());
+
             boolean idle = false;
             while (!stopped) {
                 long valueAtEnter = meter.enterCriticalSection();
@@ -145,7 +145,9 @@ final class Sender implements Runnable {
         if (meter.getCount(Counter.SENT) > flushedCount
                 && Math.max(loop.getNowNs(), nextBatchNs) >= nextFlushRecordNs) {
             history.recordFlush(
-                    MILLISECONDS.toNanos(settings.maxTransitMs()), MAX_TIMED_BACKLOG_COUNT, loop.refreshTime());
+                    MILLISECONDS.toNanos(settings.maxTransitMs()),
+                    settings.timesFixOrders() ? MAX_TIMED_BACKLOG_COUNT : -1,
+                    loop.refreshTime());
             flushedCount = meter.getCount(Counter.SENT);
             nextFlushRecordNs = loop.getNowNs() + FLUSH_RECORD_INTERVAL_NS;
         }

@@ -15,17 +15,14 @@ record SenderSettings(
         int writeIntervalUs,
         int timeoutSeconds,
         int maxTransitMs,
-        int retransmissionDelayMs,
+        boolean timesFixOrders,
         CpuPlan cpuPlan) {
 
     /** A sender does not notice what its packets cost a virtual network, so it has to limit their rate itself. */
     static final int REMOTE_WRITE_INTERVAL_US = 250;
 
-    /** The largest jitter margin of a gateway's link. */
+    /** A FIX order states no deadline, which so starts only when the sender's kernel has delivered it. */
     static final int DEFAULT_MAX_TRANSIT_MS = 5;
-
-    /** One TCP retransmission, which neither a client nor its gateway can tell from a wait. Loopback needs none. */
-    static final int REMOTE_RETRANSMISSION_DELAY_MS = 250;
 
     private static final double TARGET_THREAD_UTILIZATION = 0.5;
 
@@ -51,7 +48,7 @@ record SenderSettings(
                 options.timeoutSeconds,
                 requireNonNullElse(options.maxTransitMs, DEFAULT_MAX_TRANSIT_MS)
                         + config.settings().transitAllowanceMs(),
-                isLocal || options.maxTransitMs != null ? 0 : REMOTE_RETRANSMISSION_DELAY_MS,
+                isLocal || options.maxTransitMs != null,
                 options.ownsProcess ? cpuPlan : CpuPlan.SHARED);
     }
 }

@@ -16,5 +16,10 @@ public interface SessionClient {
 
     void sendRequest(RequestDecoder request, Attributes attributes);
 
+    /** Returns 0 while not logged in, or if the protocol states no deadlines. */
+    default long getMaxOrderDelayNs() {
+        return 0;
+    }
+
     void close();
 }

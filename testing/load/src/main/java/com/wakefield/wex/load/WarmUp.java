@@ -28,7 +28,13 @@ final class WarmUp {
             Traffic traffic = new ProfileTraffic(config, options);
             List<SessionPlan> sessions = SessionPlan.planShard(config, options, traffic);
             SenderSettings oneThread = new SenderSettings(
-                    1, settings.spin(), 0, options.timeoutSeconds, settings.maxTransitMs(), 0, CpuPlan.SHARED);
+                    1,
+                    settings.spin(),
+                    0,
+                    options.timeoutSeconds,
+                    settings.maxTransitMs(),
+                    settings.timesFixOrders(),
+                    CpuPlan.SHARED);
             try (SenderGroup senders = new SenderGroup(config, oneThread)) {
                 senders.logIn(sessions, new RunStatistics(traffic.getPeak(), 1), directory);
                 senders.prepareSources(traffic);

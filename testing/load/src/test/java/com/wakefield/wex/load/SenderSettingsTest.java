@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class SenderSettingsTest {
     @Test
-    void shouldTimeOrdersOfARemoteClusterAsStrictlyAsOnLoopback() {
+    void shouldNotGuessWhenAFixOrderReachesARemoteCluster() {
         List<NodeConfig> nodes = NodePlanner.planNodes(
                 new NodeCounts(1, 1, 0, List.of()), List.of("192.0.2.1", "192.0.2.2", "192.0.2.3"), 7_000);
         ClusterConfig config = new ClusterConfig(2027_01_08, ClusterSettings.DEFAULTS, nodes, List.of(), List.of(), "");
@@ -20,6 +20,6 @@ class SenderSettingsTest {
         SenderSettings settings = SenderSettings.choose(config, new LoadOptions(), List.of());
 
         assertThat(settings.maxTransitMs()).as("the transit allowance in ms").isEqualTo(5 + 25);
-        assertThat(settings.retransmissionDelayMs()).isEqualTo(250);
+        assertThat(settings.timesFixOrders()).isFalse();
     }
 }

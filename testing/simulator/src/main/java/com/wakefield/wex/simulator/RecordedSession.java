@@ -1,36 +1,27 @@
 package com.wakefield.wex.simulator;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.wakefield.wex.checker.history.MemoryHistory;
 import com.wakefield.wex.client.SessionListener;
 import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.client.TradingSession;
-import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.attribute.Attributes;
-import com.wakefield.wex.protocol.codec.OrderRequestEncoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.RequestEncoder;
 import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
-import com.wakefield.wex.testsupport.SimulatedLink;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.Clock;
-import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The production {@link TradingSession} of one client process, with the history of what it sent and received. */
 final class RecordedSession implements SessionListener {
-    /** The round trip of a detour over three default links, with the largest jitter margin. */
-    private static final long MAX_TRANSIT_NS = MILLISECONDS.toNanos(5);
 
     private final Simulation simulation;
-    private final List<SimulatedLink> gatewayLinks;
+
     private final int sessionNumber;
     private final Clock clock;
     private final MemoryHistory history;
@@ -38,7 +29,6 @@ final class RecordedSession implements SessionListener {
     private final TradingSession session;
     private final long firstRequestId;
     private final UnsafeBuffer sentRequest = new UnsafeBuffer(new byte[RequestEncoder.ENCODED_LENGTH]);
-    private long latePacketCount;
 
     RecordedSession(
             SimulatedCluster cluster,
@@ -48,10 +38,7 @@ final class RecordedSession implements SessionListener {
             SessionOptions options,
             ReportListener listener) {
         this.simulation = cluster.getSimulation();
-        this.gatewayLinks = cluster.getNodes(NodeKind.GATEWAY).stream()
-                .map(gateway ->
-                        simulation.getNetwork().getLink(process.getHost().getName(), gateway.getName()))
-                .toList();
+
         this.sessionNumber = sessionNumber;
         this.clock = process.getLoop().getClock();
         this.history = new MemoryHistory(historyName);
@@ -77,13 +64,9 @@ final class RecordedSession implements SessionListener {
         Requests.copy(request, new RequestEncoder().wrap(sentRequest, 0)).requestId(session.send(request, attributes));
         RequestDecoder sent = new RequestDecoder().wrap(sentRequest, 0);
         RunLog.trace(history.getName(), sent);
+        recordMaxOrderDelay();
         history.getWriter().recordRequest(sessionNumber, sent, attributes, clock.getWallClockNs());
-        int frameLength = Frame.HEADER_LENGTH + OrderRequestEncoder.BLOCK_LENGTH;
-        int maxBacklogCount = simulation.getNetwork().getSocketBufferBytes() / frameLength / 2;
-        history.getWriter().recordFlush(MAX_TRANSIT_NS, maxBacklogCount, clock.getWallClockNs());
-        if (!session.isLoggedIn()) {
-            recordSendInterrupted();
-        }
+        history.getWriter().recordFlush(0, 0, clock.getWallClockNs());
     }
 
     @Override
@@ -95,8 +78,9 @@ final class RecordedSession implements SessionListener {
                     .session(sessionNumber);
         }
         RunLog.trace(history.getName(), report);
-        if (mayHaveBeenDelayedOnTheWire()) {
-            recordSendInterrupted();
+        if (simulation.hasClockJumped()) {
+            // A timestamp then no longer shows when its order was sequenced.
+            history.getWriter().recordSendInterrupted(sessionNumber, clock.getWallClockNs());
         }
         history.getWriter().recordReport(sessionNumber, report, clock.getWallClockNs());
         listener.onReport(report);
@@ -111,28 +95,20 @@ final class RecordedSession implements SessionListener {
     @Override
     public void onLogin() {
         RunLog.record(history.getName(), "client: logged in");
+        recordMaxOrderDelay();
     }
 
     @Override
     public void onDisconnect(String cause) {
         RunLog.record(history.getName(), "client: disconnected from {}", cause);
-        recordSendInterrupted();
         // The library recovers from a gap in a stream by reconnecting, which would hide the gateway's bug.
         if (cause.contains("does not follow")) {
             throw new AssertionError(history.getName() + " disconnected from " + cause);
         }
     }
 
-    /** Returns whether, since the previous call, something other than the exchange may have delayed a request. */
-    private boolean mayHaveBeenDelayedOnTheWire() {
-        long previousCount = latePacketCount;
-        latePacketCount = gatewayLinks.stream()
-                .mapToLong(SimulatedLink::getLatePacketCount)
-                .sum();
-        return latePacketCount != previousCount || !simulation.hasExactTiming();
-    }
-
-    private void recordSendInterrupted() {
-        history.getWriter().recordSendInterrupted(sessionNumber, clock.getWallClockNs());
+    private void recordMaxOrderDelay() {
+        long maxDelayNs = session.isLoggedIn() ? session.getMaxOrderDelayNs() : 0;
+        history.getWriter().recordMaxOrderDelay(sessionNumber, maxDelayNs, clock.getWallClockNs());
     }
 }

@@ -41,7 +41,7 @@ record RunParameters(
                         false,
                         ClusterSettings.DEFAULTS.feedIntervalMs(),
                         ClusterSettings.DEFAULTS.timeZone(),
-                        0),
+                        Choices.pick(random, List.of(0, 3, 25, 25))),
                 new LogSizes(
                         Choices.pick(random, List.of(4096, 16_384, 65_536)),
                         MIN_CACHE_LENGTH,

@@ -12,7 +12,7 @@ class ChaosIT extends SystemTestBase {
     @Test
     void shouldKeepEveryPromiseUnderRandomFaults() {
         assertThat(runWithoutViolation(CHAOS + allocatePorts() + " --seconds 25 --faults 10"))
-                .containsPattern("Result: (clean|INCONCLUSIVE); \\d\\d+ faults");
+                .containsPattern("Result: clean; \\d\\d+ faults");
     }
 
     @Test
@@ -21,20 +21,19 @@ class ChaosIT extends SystemTestBase {
 
         assertThat(runWithoutViolation(chaos + allocatePorts() + " --seconds 20 --scenario fix-failover"))
                 .contains("fix-gateway wipe-disk")
-                .containsPattern("Result: (clean|INCONCLUSIVE); 6 faults");
+                .containsPattern("Result: clean; 6 faults");
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"hot-symbol-failover", "lagging-subscribers", "retry-storm", "replica-set-kill"})
     void shouldKeepEveryPromiseInANamedScenario(String scenario) {
         assertThat(runWithoutViolation(CHAOS + allocatePorts() + " --seconds 10 --scenario " + scenario))
-                .containsPattern("Result: (clean|INCONCLUSIVE); [1-9] faults");
+                .containsPattern("Result: clean; [1-9] faults");
     }
 
-    /** A pause of this machine can leave a time limit undecided, which gives exit code 3. */
     private String runWithoutViolation(String commandLine) {
         WexProcess chaos = startWex(commandLine);
-        assertThat(chaos.waitForExit()).as(chaos::toString).isIn(0, 3);
+        assertThat(chaos.waitForExit()).as(chaos::toString).isZero();
         return chaos.readOutput();
     }
 }

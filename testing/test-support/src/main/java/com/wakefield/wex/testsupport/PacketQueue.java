@@ -44,7 +44,7 @@ final class PacketQueue {
     private void deliverFirstPacket() {
         long minDelayNs = 0;
         if (target.isPowered() && !link.drawLoss(simulation.getRandom())) {
-            link.onDelivery(simulation.getNowNs() - packets.element().arrivalNs());
+
             packets.element().onArrival().run();
             packets.remove();
         } else {

@@ -15,14 +15,14 @@ public final class SimulatedNetwork {
 
     private final Map<List<String>, SimulatedLink> links = new LinkedHashMap<>();
     private final Map<Endpoint, SimulatedListener> listeners = new HashMap<>();
-    private boolean degraded;
+
     private int socketBufferBytes = 256 * 1024;
     private int maxReadBytes = Integer.MAX_VALUE;
     private int nextEphemeralPort = FIRST_EPHEMERAL_PORT;
 
     /** Returns the one-way link that carries what {@code sourceHost} sends to {@code targetHost}. */
     public SimulatedLink getLink(String sourceHost, String targetHost) {
-        return links.computeIfAbsent(List.of(sourceHost, targetHost), key -> new SimulatedLink(() -> degraded = true));
+        return links.computeIfAbsent(List.of(sourceHost, targetHost), key -> new SimulatedLink());
     }
 
     /** Blocks both directions between two hosts. Connections stay open, and resume after {@link #heal}. */
@@ -44,11 +44,6 @@ public final class SimulatedNetwork {
     /** Limits the bytes that one read returns. */
     public void setMaxReadBytes(int byteCount) {
         maxReadBytes = byteCount;
-    }
-
-    /** Returns whether any link has ever had its latency or loss changed. */
-    boolean hasBeenDegraded() {
-        return degraded;
     }
 
     public int getSocketBufferBytes() {

@@ -109,9 +109,9 @@ public final class Simulation implements AutoCloseable {
         hosts.values().forEach(SimulatedHost::crashProcesses);
     }
 
-    /** Returns whether all wall clocks have agreed so far, and no link has been slow or lossy. */
-    public boolean hasExactTiming() {
-        return !clockJumped && !network.hasBeenDegraded();
+    /** Returns whether any host's wall clock has been adjusted. */
+    public boolean hasClockJumped() {
+        return clockJumped;
     }
 
     void onClockJump() {

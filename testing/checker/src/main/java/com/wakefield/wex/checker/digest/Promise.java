@@ -16,6 +16,7 @@ public enum Promise {
     FEED_CATCH_UP("feeds catch up within one second"),
     FEED_STALE_MARK("an old book is marked stale"),
     QUEUE_LIMIT("no order is queued for more than 5 ms"),
+    DEADLINE("no order takes effect after its deadline"),
     CANCEL_ADMISSION("no cancel is refused"),
     CANCEL_FINALITY("no order takes effect or trades after its cancel"),
     ANSWERS("every request is answered");
@@ -24,6 +25,11 @@ public enum Promise {
 
     Promise(String statement) {
         this.statement = statement;
+    }
+
+    /** Returns whether the promise limits a time. The others concern safety. */
+    public boolean isTiming() {
+        return this == FEED_CATCH_UP || this == FEED_STALE_MARK || this == QUEUE_LIMIT || this == DEADLINE;
     }
 
     public String getStatement() {

@@ -3,17 +3,9 @@ package com.wakefield.wex.checker.digest;
 import java.util.List;
 import java.util.stream.Stream;
 
-/**
- * How often a promise was broken, and the first few cases.
- *
- * @param undecided whether a delay outside the exchange may explain these cases
- */
-public record Violations(Promise promise, long count, List<String> examples, boolean undecided) {
+/** How often a promise was broken, and the first few cases. */
+public record Violations(Promise promise, long count, List<String> examples) {
     private static final int MAX_EXAMPLE_COUNT = 5;
-
-    public Violations(Promise promise, long count, List<String> examples) {
-        this(promise, count, examples, false);
-    }
 
     public Violations merge(Violations later) {
         return new Violations(
@@ -23,7 +15,6 @@ public record Violations(Promise promise, long count, List<String> examples, boo
                         ? examples
                         : Stream.concat(examples.stream(), later.examples.stream())
                                 .limit(MAX_EXAMPLE_COUNT)
-                                .toList(),
-                undecided);
+                                .toList());
     }
 }

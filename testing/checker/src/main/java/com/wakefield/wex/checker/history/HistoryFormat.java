@@ -31,7 +31,7 @@ final class HistoryFormat {
 
     /**
      * Version 3 added the record types from {@link #FLUSH}, version 4 those from {@link #STALE_MARK}, and version 5
-     * {@link #ATTRIBUTES_FLAG}.
+     * {@link #MAX_ORDER_DELAY} and {@link #ATTRIBUTES_FLAG}.
      */
     static final int VERSION = 5;
 
@@ -78,12 +78,13 @@ final class HistoryFormat {
     static final byte RECORDER_PAUSED = 14;
     static final byte INJECTED_OUTAGE = 15;
     static final byte RETRANSMISSION_DELAY = 16;
+    static final byte MAX_ORDER_DELAY = 17;
 
     private HistoryFormat() {}
 
     /** Returns one codec for each record type, indexed by type. */
     static DeltaCodec[] createCodecs() {
-        DeltaCodec[] codecs = new DeltaCodec[RETRANSMISSION_DELAY + 1];
+        DeltaCodec[] codecs = new DeltaCodec[MAX_ORDER_DELAY + 1];
         Arrays.setAll(codecs, type -> new DeltaCodec(BitUtil.align(getMessageLength(type), Long.BYTES)));
         return codecs;
     }
@@ -110,8 +111,13 @@ final class HistoryFormat {
             case STREAM_OPENED -> BODY_OFFSET + STREAM_OPENED_LENGTH;
             case BOOK -> DIGEST_OFFSET + Long.BYTES;
             case FIX_MESSAGE -> SEQ_NUM_COUNT_OFFSET + Long.BYTES;
-            case SUBSCRIPTION, CATCH_UP_ALLOWANCE, FLUSH, STALE_MARK, RECORDER_PAUSED, RETRANSMISSION_DELAY ->
-                BODY_OFFSET + Long.BYTES;
+            case SUBSCRIPTION,
+                    CATCH_UP_ALLOWANCE,
+                    FLUSH,
+                    STALE_MARK,
+                    RECORDER_PAUSED,
+                    RETRANSMISSION_DELAY,
+                    MAX_ORDER_DELAY -> BODY_OFFSET + Long.BYTES;
             default -> BODY_OFFSET;
         };
     }

@@ -14,6 +14,9 @@ public interface HistoryListener {
 
     default void onFlush(long maxTransitNs, int maxBacklogCount, long timeNs) {}
 
+    default void onMaxOrderDelay(int session, long maxDelayNs, long timeNs) {}
+
+    /** The third release recorded this instead, as the longest transit off loopback. */
     default void onRetransmissionDelay(long delayNs) {}
 
     default void onSendInterrupted(int session) {}

@@ -126,6 +126,8 @@ public final class HistoryReader implements AutoCloseable {
             case HistoryFormat.FLUSH -> listener.onFlush(getField(HistoryFormat.BODY_OFFSET), client, timeNs);
             case HistoryFormat.RETRANSMISSION_DELAY ->
                 listener.onRetransmissionDelay(getField(HistoryFormat.BODY_OFFSET));
+            case HistoryFormat.MAX_ORDER_DELAY ->
+                listener.onMaxOrderDelay(client, getField(HistoryFormat.BODY_OFFSET), timeNs);
             case HistoryFormat.SEND_INTERRUPTED -> listener.onSendInterrupted(client);
             default -> throw new IllegalStateException("history " + name + " has no current record");
         }

@@ -37,9 +37,10 @@ public final class HistoryWriter implements AutoCloseable {
     }
 
     /**
-     * Records that the requests so far have been written to their sockets, which makes the checker time them.
+     * Records that the requests so far have been written to their sockets, which makes the checker time them. The two
+     * limits apply to orders that state no deadline.
      *
-     * @param maxTransitNs how much longer than usual the network may take to bring a request to the primary
+     * @param maxTransitNs the transit allowance, and the longest time that the network may take to the exchange
      * @param maxBacklogCount a request behind more unanswered ones may not have fit in the gateway's socket buffer
      */
     public void recordFlush(long maxTransitNs, int maxBacklogCount, long timeNs) {
@@ -47,10 +48,13 @@ public final class HistoryWriter implements AutoCloseable {
         appendRecord(HistoryFormat.FLUSH, maxBacklogCount, timeNs);
     }
 
-    /** Records that the network may delay any later request by {@code delayNs}, unknown to the client. */
-    public void recordRetransmissionDelay(long delayNs, long timeNs) {
-        message.putLong(HistoryFormat.BODY_OFFSET, delayNs, ByteOrder.LITTLE_ENDIAN);
-        appendRecord(HistoryFormat.RETRANSMISSION_DELAY, 0, timeNs);
+    /**
+     * Records that the later orders of {@code session} state a deadline {@code maxDelayNs} after they are sent. While
+     * it is 0, they are held, and sent at the time of the next such record.
+     */
+    public void recordMaxOrderDelay(int session, long maxDelayNs, long timeNs) {
+        message.putLong(HistoryFormat.BODY_OFFSET, maxDelayNs, ByteOrder.LITTLE_ENDIAN);
+        appendRecord(HistoryFormat.MAX_ORDER_DELAY, session, timeNs);
     }
 
     /** Records that the unanswered requests of {@code session} may reach a gateway at any later time. */

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.wakefield.wex.config.EnumNames;
-import com.wakefield.wex.load.check.CheckCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -52,7 +51,7 @@ public final class ChaosCommand implements Callable<Integer> {
         PrintWriter output = spec.commandLine().getOut();
         List<Fault> faults = new ArrayList<>();
         int runCount = 0;
-        boolean inconclusive = false;
+
         do {
             ChaosRun run = new ChaosRun(
                     scenario,
@@ -60,15 +59,12 @@ public final class ChaosCommand implements Callable<Integer> {
                     options.seed + runCount++,
                     output,
                     spec.commandLine().getErr());
-            ChaosRun.Result result = run.execute();
-            faults.addAll(result.faults());
-            inconclusive |= result.inconclusive();
+            faults.addAll(run.execute());
         } while (faults.size() < minFaultCount);
         faults.stream()
                 .collect(groupingBy(Fault::describeCategory, TreeMap::new, counting()))
                 .forEach((category, count) -> output.printf("%6d  %s%n", count, category));
-        output.println("Result: " + (inconclusive ? "INCONCLUSIVE" : "clean") + "; " + faults.size() + " faults in "
-                + runCount + " runs");
-        return inconclusive ? CheckCommand.INCONCLUSIVE_EXIT_CODE : 0;
+        output.println("Result: clean; " + faults.size() + " faults in " + runCount + " runs");
+        return 0;
     }
 }

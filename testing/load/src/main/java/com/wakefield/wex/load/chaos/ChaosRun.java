@@ -20,11 +20,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** One run of a campaign: a new cluster, load, a scenario's faults, and the check. */
 record ChaosRun(Scenario scenario, TrialOptions options, long seed, PrintWriter output, PrintWriter progress) {
-    /** The injected faults, and whether the check left a promise undecided. */
-    record Result(List<Fault> faults, boolean inconclusive) {}
 
-    /** Throws if the run failed. */
-    Result execute() throws IOException, InterruptedException {
+    /** Returns the injected faults. Throws if the run failed. */
+    List<Fault> execute() throws IOException, InterruptedException {
         SplittableRandom random = new SplittableRandom(seed);
         ClusterSettings settings =
                 scenario == Scenario.RANDOM ? RandomFaults.chooseSettings(random) : ClusterSettings.DEFAULTS;
@@ -40,7 +38,7 @@ record ChaosRun(Scenario scenario, TrialOptions options, long seed, PrintWriter 
         }
     }
 
-    private Result runTrial(Trial trial, SplittableRandom random) throws IOException, InterruptedException {
+    private List<Fault> runTrial(Trial trial, SplittableRandom random) throws IOException, InterruptedException {
         if (scenario == Scenario.RANDOM) {
             trial.routeLinksThroughProxy();
         }
@@ -71,9 +69,7 @@ record ChaosRun(Scenario scenario, TrialOptions options, long seed, PrintWriter 
         // The feeds' deadline starts when load eases. It presumes one publisher per partition and one relay per tier.
         boolean checksCatchUp = !feedOutageAtPeakEnd.join();
         CheckReport check = trial.stopAndCheck();
-        if (check.isInconclusive()) {
-            output.println(check.text());
-        } else if (!check.isClean() && (checksCatchUp || !check.violatesOnly(Promise.FEED_CATCH_UP))) {
+        if (!check.isClean() && (checksCatchUp || !check.violatesOnly(Promise.FEED_CATCH_UP))) {
             output.println(check.text());
             throw new IllegalStateException("the check is not clean");
         }
@@ -82,16 +78,15 @@ record ChaosRun(Scenario scenario, TrialOptions options, long seed, PrintWriter 
         }
         output.printf(
                 Locale.ROOT,
-                "%s: %d faults, %,d requests, %,d busy, %,d fills, longest gap %.0f ms: %s%s%n",
+                "%s: %d faults, %,d requests, %,d busy, %,d fills, longest gap %.0f ms: clean%s%n",
                 describeRun(),
                 injector.getFaults().size(),
                 summary.sent(),
                 summary.busy(),
                 summary.fills(),
                 summary.maxAckGapMs(),
-                check.isInconclusive() ? "inconclusive" : "clean",
                 checksCatchUp ? "" : " (feed catch-up not judged: a whole tier of the feed was down when load eased)");
-        return new Result(injector.getFaults(), check.isInconclusive());
+        return injector.getFaults();
     }
 
     private Path writeSubscriberGroups(Trial trial) {

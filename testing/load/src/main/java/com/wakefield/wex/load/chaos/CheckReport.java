@@ -1,7 +1,6 @@
 package com.wakefield.wex.load.chaos;
 
 import com.wakefield.wex.checker.digest.Promise;
-import com.wakefield.wex.load.check.CheckCommand;
 import java.util.List;
 
 /** The exit code and the output of {@code wex check}. */
@@ -10,10 +9,6 @@ record CheckReport(int exitCode, String text) {
 
     boolean isClean() {
         return exitCode == 0;
-    }
-
-    boolean isInconclusive() {
-        return exitCode == CheckCommand.INCONCLUSIVE_EXIT_CODE;
     }
 
     /** Returns whether {@code promise}, and no other, was violated. */

@@ -22,15 +22,13 @@ import picocli.CommandLine.Spec;
         description = "Checks recorded histories against every promise, and against the journals.",
         footer = {
             "",
-            "Exits with 1 if a promise is violated, and with 3 if one is undecided.",
+            "Exits with 1 if a promise is violated.",
             "For a run on many hosts:",
             "  wex check O --write-digest F             on each load host",
             "  wex check F... --dir D --write-digest G  on each replica host",
             "  wex check F... G...                      anywhere"
         })
 public final class CheckCommand implements Callable<Integer> {
-    /** No promise is violated, but the run cannot show that all hold. */
-    public static final int INCONCLUSIVE_EXIT_CODE = 3;
 
     @Spec
     private CommandSpec spec;
@@ -65,9 +63,6 @@ public final class CheckCommand implements Callable<Integer> {
         }
         CheckResult result = inputs.check();
         spec.commandLine().getOut().println(result);
-        if (!result.violations().isEmpty()) {
-            return 1;
-        }
-        return result.isClean() ? 0 : INCONCLUSIVE_EXIT_CODE;
+        return result.isClean() ? 0 : 1;
     }
 }

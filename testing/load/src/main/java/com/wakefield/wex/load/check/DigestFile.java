@@ -2,6 +2,7 @@ package com.wakefield.wex.load.check;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.wakefield.wex.checker.digest.Digest;
 import com.wakefield.wex.config.AtomicFile;
@@ -21,7 +22,9 @@ final class DigestFile {
     private static final int VERSION = 4;
     private static final String MAGIC = "wex-digest ";
     private static final byte[] HEADER = (MAGIC + VERSION + "\n").getBytes(StandardCharsets.US_ASCII);
+    /** A digest of the third release has further fields. */
     private static final JsonMapper JSON = JsonMapper.builder()
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .visibility(PropertyAccessor.GETTER, Visibility.NONE)
             .visibility(PropertyAccessor.FIELD, Visibility.ANY)
             .build();
