@@ -48,7 +48,7 @@ class VoidFillTest {
                             + (receiver == buyer ? "|128=FIRM" : ""));
             expectReport(receiver, "150=4|11=A|14=30|151=0");
         }
-        expectReport(seller, "150=H|11=void|14=0|6=0");
+        expectReport(seller, "150=H|11=void|14=0|6=0|58=partition recovered");
         seller.expectMessage("150=4|11=void|14=0");
         seller.expectSilence();
     }

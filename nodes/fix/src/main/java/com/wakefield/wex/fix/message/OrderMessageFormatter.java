@@ -62,7 +62,7 @@ final class OrderMessageFormatter {
         }
         writer.addTimestamp(FIX44Tags.TransactTime, stored.transactNs());
         if (stored.reason() != 0) {
-            addReasonText(stored.reason(), (int) stored.matchId());
+            addReasonText(stored.reason(), stored.subtype() == ExecTypeValues.TradeCancel ? 0 : (int) stored.matchId());
             writer.addInteger(WexTags.REASON_CODE, stored.reason());
         }
         addUnlessZero(WexTags.QUEUED_MICROS, stored.queuedUs());
