@@ -1,6 +1,6 @@
 # Bug 341: a FIX shard that returns late misses a rollback
 
-Status: open for a native client that sends no timestamp; fixed for FIX shards and for a running client library.
+Status: fixed.
 
 **Found by.** A review of the fix of bug 272.
 
@@ -9,18 +9,10 @@ that session fill, until its stream has as many reports as before. The shard the
 
 **Cause.** A resume position was only a report number.
 
-**Fix.** The shard and the client library keep the timestamp of each stream's last report, and send it in `ResumeStream`. The order gateway replays that report and
-compares it before it delivers any later one. A difference counts as a missing report: a shard's halts the partition, and a member's ends its session.
+**Fix.** A position carries its stream's [history](../histories.md), in the client library, in `StreamPosition` and in a FIX shard's state. A member beyond a fork gets a notice and continues; a shard halts the partition.
+A position that is only a number may not, at its account's first login after a cold election, be beyond the stream's length at that election.
+The first fix compared the last report's timestamp. That needed a replay from disk, and did not cover stored positions.
 
-A position from before a recovery is not compared, since the notice says what is void. Neither is one whose report stays unreadable through 32 replays.
-Otherwise an unmounted archive could block later reports that are readable. An up-to-date stream needs no disk read ([bug 380](380-stalled-archive-blocks-resume.md)).
+**Test.** `ResumeAfterRestoreTest`, `PartitionRollbackTest`, and the simulator's `RestoreScenario`.
 
-**Test.** `PartitionRollbackTest.shouldHaltAPartitionThatHasReusedTheNumberOfALostReportWhileTheShardWasDown` and `ResumeVerificationTest`, whose
-`shouldEndANewProcessWhoseStoredReportNumberWasUsedAgain` is an expected failure.
-
-**Cost.** 8 bytes in `ResumeStream` and for each stream in a FIX snapshot. Each resumed stream replays one report, so its first live report can wait for one more round trip.
-
-**Still open.** A client that sends no timestamp is compared by number only, and skips the reused numbers: a released library, or a new process until the first report after its stored `StreamPosition`.
-Its position is the same whether it has seen the lost report or the new one, so a gateway cannot tell. A timestamp in `StreamPosition` would cover programs that store it; that was not attempted.
-
-The recovery that follows voids the reused numbers ([bug 374](374-recovery-after-a-shards-halt.md)), unless the operator keeps them ([bug 364](364-notices-omit-lost-reports.md)).
+**Cost.** 24 bytes per stream for each history, and for each epoch in which the stream has reports.

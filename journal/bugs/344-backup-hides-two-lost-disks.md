@@ -1,6 +1,6 @@
 # Bug 344: a restored backup hides the loss of two disks
 
-Status: open for a backup that includes `D/started`. Fixed for a backup of the data directory.
+Status: fixed. Data that is gone from every disk stays lost, which is a stated limit.
 
 **Found by.** An independent tester of the fix of bug 318.
 
@@ -17,7 +17,9 @@ In another, C stops then, A and B save an entry, B loses its machine, and A is r
 The same holds for a backup that has every entry in the record, and so lacks only the last 10 ms, or half a second after a power loss. No acknowledgement waits for the record, since one stalled disk must not delay an order.
 A block-level restore under the same host name and path, on a host that has lost `D/started`, looks like an intact disk there ([bug 384](384-restore-without-records.md)).
 
+Such a set resumes in a new [history](../histories.md), so it repeats no ID, and whoever has seen a lost report is told or halts it.
+
 **Test.** `RecoveryTest.shouldElectNoPrimaryIfOneOfTwoEmptiedReplicasIsRestoredFromABackup` and the five cases after it, and `RecoverPartitionIT.shouldResumeRestoredDataDirectoriesOnlyThroughARecoveryThatShowsTheLoss`.
-`shouldElectNoPrimaryIfOneOfTwoEmptiedReplicasIsRestoredFromAnImageOfItsMachine` is an expected failure.
+`shouldResumeInANewHistoryIfOneOfTwoEmptiedReplicasIsRestoredFromAnImageOfItsMachine` asserts the limit.
 
 **Cost.** One thread, up to 100 writes and two syncs a second on the volume of `D`, and one byte in each heartbeat. With two restored or emptied directories a set waits for the operator, even if the third journal is complete.

@@ -1,6 +1,6 @@
 # Bug 364: a notice cannot name lost reports whose numbers a kept report has
 
-Status: open.
+Status: fixed.
 
 **Found by.** A review of the fix of bug 352.
 
@@ -8,9 +8,9 @@ Status: open.
 
 **Cause.** A lost report and a kept one have the same number, and a notice has one last surviving number N.
 
-**Attempts.** No N is right: below that number it voids a fill that stands, and from it on it confirms a lost one. Repeating the kept reports under new numbers after the notice would be, but a released client takes each for a new event in the new range,
-and a matcher does not hold past reports; that was not built. Since the fix of [bug 344](344-backup-hides-two-lost-disks.md), a restored partition trades only if `D/started` was restored too. The command warns of this, and "Missing from" lists the lost positions.
+**Fix.** No single number is right for all clients, so each gets its own. The gateway compares the member's [stream history](../histories.md) with the partition's, sends an unsequenced notice for the lost reports, and delivers the kept ones.
+A FIX member would get an ExecID twice, so a shard beyond the fork rules out keeping those entries.
 
-**Test.** `RecoverPartitionIT.shouldNameALostReportWhoseNumberAKeptReportHasUsedAgain`, an expected failure.
+**Test.** `RecoverPartitionIT.shouldNameALostReportWhoseNumberAKeptReportHasUsedAgain`, and the simulator's `RestoreScenario`.
 
 **Cost.** None.

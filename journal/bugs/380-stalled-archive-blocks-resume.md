@@ -11,6 +11,6 @@ Status: fixed.
 **Fix.** A replica keeps the last report of each session's newest sealed block in memory and in its snapshot, and replays it from there. So the comparison reads the disk only for a session
 that lacks a whole sealed block, and then as for a session that lacks one more report.
 
-**Test.** `ResumeVerificationTest.shouldResumeAtTheEndOfTheLastBlockWhileAllReadsAreStalled`.
+**Test.** `ResumeAfterRestoreTest.shouldResumeAtTheEndOfTheLastBlockWhileAllReadsAreStalled`.
 
 **Cost.** 104 bytes for each session in a partition. A released snapshot lacks that report, so after an upgrade during the day it is read from the disk until the session seals its next block.

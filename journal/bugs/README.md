@@ -185,7 +185,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [253](253-open-waits-for-down-partition.md) | fixed | `open` keeps healthy partitions closed while one is down |
 | [254](254-edit-renames-gateways.md) | fixed | `publish-config` stops renamed gateways |
 | [255](255-two-lost-hosts-not-replaceable.md) | fixed | Two lost hosts of three cannot be replaced |
-| [256](256-recovery-voids-intact-fills.md) | open | A recovery cannot keep intact entries that are not recorded as saved |
+| [256](256-recovery-voids-intact-fills.md) | fixed | A recovery cannot keep intact entries that are not recorded as saved |
 | [257](257-fix-drop-copy-gap-after-upgrade.md) | fixed | An upgrade keeps the gap of a drop copy that was added during the day |
 | [258](258-fix-busy-after-halted-shard.md) | fixed | After a halted shard's restart, the resend of an accepted order gets busy |
 | [259](259-clone-commands-original.md) | fixed | A command in an edited clone reaches the original cluster |
@@ -269,10 +269,10 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [338](338-each-relay-lacks-another-partition.md) | fixed | A subscriber stays stale in one partition if each relay lacks another |
 | [339](339-paused-gateway-rejects-resume-position.md) | fixed | A gateway that was paused during `add-member` terminates a drop copy |
 | [340](340-paused-gateway-refuses-new-password.md) | fixed | A gateway that was paused during `rotate-credential` terminates a session |
-| [341](341-late-shard-misses-rollback.md) | open for a native client that sends no timestamp; fixed for FIX shards and for a running client library | A FIX shard that returns late misses a rollback |
+| [341](341-late-shard-misses-rollback.md) | fixed | A FIX shard that returns late misses a rollback |
 | [342](342-cold-start-waits-for-archive.md) | a limit if that replica's journal is the longest; fixed otherwise | A cold start waits for one replica's unreadable archive |
 | [343](343-cancel-held-on-ordinary-day.md) | fixed | A FIX cancel of an unknown order waits for an unrelated partition |
-| [344](344-backup-hides-two-lost-disks.md) | open for a backup that includes `D/started` | A restored backup hides the loss of two disks |
+| [344](344-backup-hides-two-lost-disks.md) | fixed, up to a stated limit | A restored backup hides the loss of two disks |
 | [345](345-copy-elected-beside-unsaved-tail.md) | fixed | A copy's journal is elected if a peer has an unsaved tail |
 | [346](346-first-release-day-reports.md) | fixed | `wex order reports` gives a false cause for a day of the first release |
 | [347](347-stale-login-in-an-outage.md) | fixed | A restarted client's login in an outage never sets its grace period |
@@ -284,15 +284,15 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [353](353-login-retry-hides-lost-journal.md) | fixed | A failed connection hides the loss of a FIX shard's journals |
 | [354](354-relisted-after-end-of-day.md) | fixed | A symbol that is listed again after the end of the day gets its old last price |
 | [355](355-publisher-without-the-ended-day.md) | fixed | A publisher without the ended day's directory never serves its ITCH session |
-| [356](356-copy-without-its-own-id.md) | open for a publisher's block-level clone, and for a clone of a replica's whole machine | The directory ID does not reveal every copy of the cluster |
+| [356](356-copy-without-its-own-id.md) | fixed, up to a stated limit | The directory ID does not reveal every copy of the cluster |
 | [357](357-removed-partition-without-publishers.md) | fixed | Removing a partition whose publishers are down leaves its ITCH session without an end |
 | [358](358-owner-rejected-in-an-outage.md) | fixed | In an outage, a replaced host's login ends the session's owner |
 | [359](359-stale-path-delay.md) | open for a pause of the gateway just before its write | An order is accepted after about 20 ms with a small `queuedUs` |
 | [360](360-resend-after-lost-journals.md) | fixed | After a halted shard's restart, a resend of that day gets a Reject |
 | [361](361-recovery-voids-the-backup.md) | fixed | After a restore and one more election, a recovery voids the backup too |
-| [362](362-recovery-hides-the-loss.md) | open if the set had a second cold start after the restore, where the operator can confirm the right position, or if all its replicas were rebuilt since | A recovery misses a loss whose epoch numbers were used again |
+| [362](362-recovery-hides-the-loss.md) | fixed | A recovery misses a loss whose epoch numbers were used again |
 | [363](363-side-cancel-in-mid-replay.md) | fixed | A mass cancel with a Side that finds no order in mid-replay waits for another partition |
-| [364](364-notices-omit-lost-reports.md) | open | A notice cannot name lost reports whose numbers a kept report has |
+| [364](364-notices-omit-lost-reports.md) | fixed | A notice cannot name lost reports whose numbers a kept report has |
 | [365](365-repeat-removes-partition-without-publishers.md) | fixed | A repeated `next-day` removes a partition without ending its ITCH session |
 | [366](366-commands-retry-after-the-end.md) | fixed | Commands after the end of the day wait for their whole timeout |
 | [367](367-resumed-gateway-accepts-revoked-password.md) | fixed | A node that has missed `rotate-credential` accepts the revoked password |
@@ -320,7 +320,9 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [390](390-earlier-release-backup.md) | fixed | A backup from before the upgrade hides a loss |
 | [391](391-replay-behind-stalled-read.md) | fixed | Stalled reads of other sessions withhold reports that are in memory |
 | [392](392-login-copy-dated-late.md) | fixed | Over a slow link, an earlier login's copy is dated too late and replaces the last login |
+| [393](393-restore-reuses-a-match-id.md) | fixed | A restored cluster directory gives a lost fill's match ID to another trade |
 | [394](394-resume-with-a-foreign-sequence.md) | fixed | A subscriber that resumes with the previous day's sequences gets no books |
+| [396](396-grown-value-file-reads-as-zeros.md) | fixed | A value file that grows can read as zeros after a power loss |
 | [397](397-resend-trades-late.md) | fixed | The library's resend of an order trades late |
 | [398](398-busy-precedes-its-mark.md) | fixed | A gateway dies between a BUSY and its mark |
 | [399](399-last-login-of-an-outage.md) | fixed | The last login of an outage is discarded |
@@ -329,6 +331,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [405](405-fix-logout-behind-a-gap.md) | fixed | A FIX Logout behind a gap gets no ResendRequest |
 | [406](406-fix-resent-session-message.md) | fixed | Resent FIX session messages are executed |
 | [407](407-fix-void-fills-only-in-news.md) | fixed | Void fills are announced only in News text |
-| [410](410-cancel-by-latest-id.md) | fixed | A cancel by an order's latest ID gets NOT_OPEN |
 | [409](409-halt-shown-as-open.md) | fixed | After a cold start, the console shows a halted market as open |
+| [410](410-cancel-by-latest-id.md) | fixed | A cancel by an order's latest ID gets NOT_OPEN |
 | [412](412-restart-stops-a-healthy-node.md) | fixed | `wex admin restart` stops a node that cannot start again |
+| [413](413-start-waits-for-a-refused-election.md) | fixed | `cluster start` prints "recovering" until its timeout after a restore |

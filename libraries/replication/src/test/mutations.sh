@@ -74,6 +74,7 @@ define_mutation never-step-down PrimaryRole \
   'stepDown("no backup is reachable");' ''
 define_mutation win-a-cold-election-with-two-votes Election \
   'round.cold ? 2 : 1' '1' \
+  --in ColdElectionGuard \
   '!peerSet.getPeers().stream().allMatch(Peer::hasAnswered)' 'false' \
   'peerSet.getPeers().stream().map(Peer::getStatus)' \
   'peerSet.getPeers().stream().filter(Peer::hasAnswered).map(Peer::getStatus)'
@@ -99,7 +100,7 @@ test=replication.RestartAvailabilityTest#shouldElectAnotherPrimaryWhileTheStartR
   '|| startRecord.isStalled(nowNs)' ''
 test=replication.RollbackTest \
   define_mutation keep-a-seen-entry-from-the-primary ReplicaProtocol \
-  'rollbackDetector.onStatus(status);' ''
+  'rollbackDetector.sendUnconfirmedEntry(connection);' ''
 
 # Storage
 test=replication.ReplacedFileTest#shouldRebuildWhenTheCurrentOutputSegmentIsDeleted \
@@ -145,7 +146,7 @@ test=replication.ForeignDataTest#shouldServeNothingUntilTheStartOfTheDayIsRecord
   define_mutation serve-before-the-start-is-recorded StartRecord \
   'return durable;' 'return true;'
 test=replication.ForeignDataTest#shouldElectNoPrimaryWhoseJournalEndsBeforeARecordedSavedPosition \
-  define_mutation elect-a-journal-short-of-a-saved-position Election \
+  define_mutation elect-a-journal-short-of-a-saved-position ColdElectionGuard \
   '|| savedPosition > ownEnd.position()' ''
 test=replication.ForeignDataTest#shouldNotFollowACopyThatHasTheSameEpochWithOtherEntries \
   define_mutation follow-without-comparing-checksums TruncationGuard \
@@ -170,6 +171,23 @@ test=replication.ForeignDataTest#shouldNotBeginTheDayAgainOnThreeEmptyDisks \
 test=replication.ForeignDataTest#shouldKeepTheUnsavedEntriesThatItRemoves \
   define_mutation discard-removed-entries TruncationGuard \
   'file.write(ByteBuffer.wrap(bytes), entry.getPosition() - position);' ''
+
+# Histories
+test=replication.ForeignDataTest#shouldNotElectACloneOfAWholeMachine \
+  define_mutation elect-an-unknown-history ColdElectionGuard \
+  'status.historyIds().contains(chain.getLastId())' 'true'
+test=replication.ForeignDataTest#shouldElectAJournalWhoseLastHistoryThePeersKnowOnlyFromTheirVotes \
+  define_mutation forget-the-voted-history ReplicaState \
+  'votedHistoryId = historyId;' ''
+test=replication.RollbackTest#shouldHaltWhateverTheEpochOfTheLostEntry \
+  define_mutation ignore-the-history-of-a-seen-entry SavedEntry \
+  'index.getHistoryChain().getIdAt(end.lastEpoch()) == getHistoryId()' 'true'
+test=replication.ForkPositionTest#shouldProposeTheEndOfTheBackupIfTwoColdStartsPrecedeTheNumberOfTheLostEpoch \
+  define_mutation propose-entries-after-a-fork RecoveryEvidence \
+  'fork -> !includesFork' 'fork -> false'
+test=replication.log.ValueFileTest#shouldNotChangeTheLengthOfAnEarlierReleasesFileWithAnUnsyncedWrite \
+  define_mutation grow-a-value-file-in-place ValueFile \
+  'bytes.limit() < SECTOR_LENGTH' 'false'
 
 # Overload
 test=gateway.QueueLimitTest#shouldRefuseAtOnceWhileNoBackupIsRunning \

@@ -84,3 +84,19 @@ test=gateway.NetworkCutTest#shouldAskTheMemberToMoveWhenOnlyOtherGatewaysReachTh
 test=gateway.OrderAttributesTest#shouldKeepEachOrdersAttributesThroughQueuesAFailoverAndAReplayFromDisk \
   define_mutation resend-another-orders-attributes InputSlots \
   'longFrames.getOffset(slots.getBuffer().getLong(slotOffset + LONG_FRAME_SEQUENCE_OFFSET))' 'longFrames.getHeadOffset()'
+
+# Histories
+test=gateway.ResumeAfterRestoreTest#shouldTellANewProcessThatItsStoredReportIsVoid \
+  define_mutation resume-beyond-a-fork-silently LoginStreams \
+  'point.outcome() == ResumePoint.Outcome.VOID_LATER_REPORTS' 'false'
+test=gateway.ResumeAfterRestoreTest#shouldRejectEachLoginThatNamesOnlyANumberWhichWasUsedAgain \
+  define_mutation trust-a-number-after-a-cold-start ResumePoint \
+  'index == 0 ||' 'index >= 0 ||'
+test=gateway.ResumeAfterRestoreTest#shouldAcceptOnlyANumberFromAConnectionThatHasOutlastedAColdStart \
+  define_mutation never-renew-a-login StreamHistories \
+  'findOrAddRecord(session).loginEpoch = epoch;' ''
+test=gateway.ResumeAfterRestoreTest#shouldTellAMemberThatItsFillIsVoidAndNotReuseItsMatchId \
+  define_mutation keep-the-id-range-at-a-cold-start MarketState \
+  'MarketRules.computeIdRangeStart(tradingDay, timestampNs)' '0'
+define_mutation record-no-segment-at-a-failover StreamHistories \
+  'record.history.getLast().epoch() != epoch' 'false'

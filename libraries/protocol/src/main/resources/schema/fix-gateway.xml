@@ -82,6 +82,10 @@
     <field name="session" id="1" type="int32" description="The receiver, which may be a drop copy."/>
   </sbe:message>
 
+  <sbe:message name="FixSegmentsInput" id="221" sinceVersion="4" description="The payload is a StreamSegments frame.">
+    <field name="session" id="1" type="int32" description="The receiver, which may be a drop copy."/>
+  </sbe:message>
+
   <sbe:message name="FixCaughtUpInput" id="206" description="All outcomes of earlier native logins precede this input.">
     <field name="firstRequestId" id="1" type="int64" description="Of the current login."/>
     <field name="session" id="2" type="int32"/>

@@ -34,6 +34,11 @@
     <field name="loginFlags" id="10" type="OptionalUint8" sinceVersion="4" description="As in Login."/>
   </sbe:message>
 
+  <sbe:message name="LoginRenewalInput" id="141" sinceVersion="4"
+    description="The connection of a session's login has outlasted a cold election. The matcher ignores it.">
+    <field name="session" id="1" type="int32"/>
+  </sbe:message>
+
   <sbe:message name="OrderInput" id="33" description="The payload is the attributes of an enter.">
     <field name="request" id="1" type="Request"/>
     <field name="knownDuplicate" id="2" type="BooleanType" description="orderId did not increase on its connection."/>

@@ -74,7 +74,13 @@
     <field name="openingLoginNumber" id="4" type="OptionalInt32" sinceVersion="3"
       description="The last login of this client that opened the stream. Another client's login since then ends this one."/>
     <field name="lastTimestampNs" id="5" type="OptionalInt64" sinceVersion="3"
-      description="The timestampNs of that report. The login is rejected if the partition's report has another."/>
+      description="Ignored."/>
+  </sbe:message>
+
+  <sbe:message name="StreamSegments" id="21" sinceVersion="4"
+    description="The payload is a StreamHistory. A member returns the last one after the stream's ResumeStream.">
+    <field name="session" id="1" type="int32"/>
+    <field name="partition" id="2" type="uint16"/>
   </sbe:message>
 
   <sbe:message name="Login" id="11">

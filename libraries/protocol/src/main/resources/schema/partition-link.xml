@@ -4,6 +4,7 @@
   package="com.wakefield.wex.protocol.codec" id="4" version="4" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
 
+  <!-- ReplicaStatus, OpenLink, SubscribeJournal and WatchSavedPosition have the HistoryIds of the applied or seen entry as their payload. -->
   <sbe:message name="ReplicaStatus" id="50" description="From a replica, on connection and on every change.">
     <field name="epoch" id="1" type="int64"/>
     <field name="tradingDay" id="2" type="int32"/>
@@ -21,7 +22,6 @@
       description="Increases with each OpenLink for a primary, so the highest names the gateway's current route."/>
     <field name="firstHop" id="7" type="OptionalUint8" sinceVersion="2"
       description="One more than the index of the replica that the gateway is connected to, if that forwards."/>
-    <field name="seenEpochChecksum" id="20" type="OptionalInt32" sinceVersion="3" description="From LinkAck."/>
   </sbe:message>
 
   <sbe:message name="LinkAck" id="52" description="The link's inputs up to linkSequence are saved and matched.">
@@ -30,14 +30,13 @@
     <field name="appliedPosition" id="3" type="int64"/>
     <field name="creditPerMs" id="4" type="int32" description="This link's share of the partition's capacity."/>
     <field name="delayUs" id="5" type="OptionalUint16" sinceVersion="2" description="Since linkSequence was matched."/>
-    <field name="appliedEpochChecksum" id="20" type="OptionalInt32" sinceVersion="3"
-      description="Of that epoch's first entry. Replicas that have lost data can use an epoch's number again."/>
   </sbe:message>
 
   <sbe:message name="SubscribeReports" id="53" description="Starts live reports, and replays a batch of earlier ones.">
     <field name="nextReportSequence" id="1" type="int64"/>
     <field name="session" id="2" type="int32"/>
     <field name="maxReportCount" id="3" type="OptionalInt32" sinceVersion="3" description="Unless 0, limits a long replay's batch."/>
+    <field name="segmentCount" id="30" type="OptionalInt32" sinceVersion="4" description="That the gateway already has."/>
   </sbe:message>
 
   <sbe:message name="UnsubscribeReports" id="54">
@@ -58,13 +57,15 @@
     <field name="highestSequencedOrderId" id="10" type="OptionalInt64" sinceVersion="4"
       description="No order above this ID has taken effect. highestOrderId also covers the IDs that logins have named."/>
     <field name="cancelOnDisconnectMs" id="11" type="OptionalInt32" sinceVersion="4" description="Of the current login."/>
+    <field name="segmentCount" id="30" type="OptionalInt32" sinceVersion="4" description="Of the stream's history."/>
+    <field name="loginEpoch" id="31" type="OptionalInt64" sinceVersion="4" description="Of the login or its last renewal."/>
+    <field name="previousLoginEpoch" id="32" type="OptionalInt64" sinceVersion="4" description="Likewise, of the one before."/>
   </sbe:message>
 
   <sbe:message name="SubscribeJournal" id="56" description="From a publisher: stream the saved entries from position.">
     <field name="epoch" id="1" type="int64" description="The highest epoch in any ReplicaStatus seen so far."/>
     <field name="seenEpoch" id="2" type="int64" description="Of the entry that ends at position; 0 if none was seen."/>
     <field name="position" id="3" type="int64"/>
-    <field name="seenEpochChecksum" id="20" type="OptionalInt32" sinceVersion="3" description="Of its first entry, or 0."/>
   </sbe:message>
 
   <!-- From a publisher. The replica then sends an empty SavedEntries at once and every 50 ms, unless it is recovering, cut off, or has old unsaved entries. -->
@@ -72,7 +73,6 @@
     <field name="seenEpoch" id="20" type="OptionalInt64" sinceVersion="3"
       description="Of a saved entry that an earlier process of this publisher has seen, or 0."/>
     <field name="seenPosition" id="21" type="OptionalInt64" sinceVersion="3" description="The end of that entry."/>
-    <field name="seenEpochChecksum" id="22" type="OptionalInt32" sinceVersion="3" description="Of seenEpoch's first entry."/>
   </sbe:message>
 
   <sbe:message name="SavedEntries" id="57" description="The payload is zero or more whole, consecutive entries.">
@@ -142,7 +142,14 @@
     description="From a gateway to the primary: a FIX shard has journaled a report that the partition seems to lack.">
     <field name="reportSequence" id="1" type="int64"/>
     <field name="session" id="2" type="int32"/>
-    <field name="isNumberReused" id="3" type="BooleanType" description="A replica has a different report with that number."/>
-    <field name="timestampNs" id="4" type="int64" description="Of the shard's report; 0 if it is unknown."/>
+    <field name="forkHistoryId" id="3" type="int64" description="At whose start the report was lost; 0 if it is unknown."/>
+  </sbe:message>
+
+  <sbe:message name="StreamSegment" id="170" description="From a replica, before the segment's reports; see StreamHistory.java.">
+    <field name="historyId" id="1" type="int64"/>
+    <field name="epoch" id="2" type="int64"/>
+    <field name="previousSequence" id="3" type="int64"/>
+    <field name="session" id="4" type="int32"/>
+    <field name="segmentIndex" id="5" type="int32"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -6,6 +6,7 @@
 
   <types>
     <type name="Generations" primitiveType="int32" length="3"/>
+    <type name="HistoryIds" primitiveType="int64" length="3"/>
     <enum name="VotePhase" encodingType="uint8">
       <validValue name="PRE_VOTE">1</validValue>
       <validValue name="VOTE">2</validValue>
@@ -22,6 +23,12 @@
     </enum>
   </types>
 
+  <sbe:message name="HistoryInput" id="140"
+    description="A journal input: the first entry after a cold election, and of a day. A state machine may ignore it.">
+    <field name="historyId" id="1" type="int64"/>
+    <field name="savedPosition" id="2" type="int64" description="The end of the entries known to be saved before."/>
+  </sbe:message>
+
   <sbe:message name="PeerStatus" id="70" description="The first message, the heartbeat, and the answer to recovery.">
     <field name="epoch" id="1" type="int64"/>
     <field name="lastEpoch" id="2" type="int64" description="Of the journal's last entry."/>
@@ -36,25 +43,23 @@
     <field name="role" id="11" type="ReplicaRole"/>
     <field name="divergentPeerCount" id="12" type="uint8" description="Peers whose stateHash differs."/>
     <field name="recordedSavedPosition" id="20" type="OptionalInt64" sinceVersion="2" description="Even if lost since."/>
-    <field name="seenEpoch" id="21" type="OptionalInt64" sinceVersion="3"
-      description="Of an entry that a consumer has seen as saved, and that the sender cannot confirm; or 0."/>
-    <field name="seenPosition" id="22" type="OptionalInt64" sinceVersion="3" description="The end of that entry."/>
-    <field name="seenEpochChecksum" id="23" type="OptionalInt32" sinceVersion="3" description="Of seenEpoch's first entry."/>
     <field name="priority" id="30" type="OptionalUint16" sinceVersion="3" description="As a primary, by its node's measure."/>
     <field name="journalLost" id="31" type="BooleanType" sinceVersion="3"
       description="The sender started without a journal that it may once have had, and has not recovered since."/>
     <field name="journalOutdated" id="32" type="BooleanType" sinceVersion="3"
       description="The sender started with a backup of its journal, and has not recovered since."/>
-    <field name="lastEpochChecksum" id="33" type="OptionalInt32" sinceVersion="3" description="Of lastEpoch's first entry."/>
+    <field name="historyIds" id="34" type="HistoryIds" sinceVersion="4"
+      description="The last of the journal; that of the last cold vote; the last of the journal that got that vote."/>
   </sbe:message>
 
   <sbe:message name="VoteRequest" id="71">
-    <field name="nonce" id="1" type="int64"/>
+    <field name="nonce" id="1" type="int64" description="Also the ID of the history that the election may start."/>
     <field name="epoch" id="2" type="int64" description="The epoch that the candidate would lead."/>
     <field name="lastEpoch" id="3" type="int64"/>
     <field name="endPosition" id="4" type="int64"/>
     <field name="phase" id="5" type="VotePhase"/>
     <field name="cold" id="6" type="BooleanType"/>
+    <field name="lastHistoryId" id="7" type="int64" description="Of the candidate's journal."/>
   </sbe:message>
 
   <sbe:message name="VoteResponse" id="72">
@@ -135,6 +140,13 @@
     <field name="savedPosition" id="4" type="int64"/>
     <field name="lastChecksum" id="5" type="int32" description="Of the last entry; it covers all earlier ones."/>
     <field name="replicaIndex" id="6" type="uint8" description="Of the replica that has stopped."/>
+  </sbe:message>
+
+  <sbe:message name="UnconfirmedEntry" id="85"
+    description="Follows a PeerStatus: a consumer has seen this entry as saved. The payload is its HistoryIds.">
+    <field name="epoch" id="1" type="int64"/>
+    <field name="endPosition" id="2" type="int64"/>
+    <field name="fromFile" id="3" type="BooleanType" description="The consumer has read it from a checkpoint."/>
   </sbe:message>
 
   <sbe:message name="EnableCompression" id="88" description="From a follower, before it subscribes."/>

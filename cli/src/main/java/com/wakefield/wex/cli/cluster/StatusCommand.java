@@ -51,8 +51,7 @@ final class StatusCommand implements Callable<Integer> {
         } else {
             createTable(statuses).print(output);
         }
-        statuses.forEach(
-                status -> status.certificateError().ifPresent(spec.commandLine().getErr()::println));
+        statuses.forEach(status -> status.error().ifPresent(spec.commandLine().getErr()::println));
         return 0;
     }
 

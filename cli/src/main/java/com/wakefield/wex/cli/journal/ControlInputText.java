@@ -13,9 +13,11 @@ import com.wakefield.wex.protocol.codec.ContinueInputDecoder;
 import com.wakefield.wex.protocol.codec.DelistInputDecoder;
 import com.wakefield.wex.protocol.codec.DisconnectInputDecoder;
 import com.wakefield.wex.protocol.codec.HaltInputDecoder;
+import com.wakefield.wex.protocol.codec.HistoryInputDecoder;
 import com.wakefield.wex.protocol.codec.KillSwitchInputDecoder;
 import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
+import com.wakefield.wex.protocol.codec.LoginRenewalInputDecoder;
 import com.wakefield.wex.protocol.codec.MarkInputDecoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
 import com.wakefield.wex.protocol.codec.MemberNameInputDecoder;
@@ -26,6 +28,7 @@ import com.wakefield.wex.protocol.codec.ReferencePriceInputDecoder;
 import com.wakefield.wex.protocol.codec.SessionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
+import com.wakefield.wex.protocol.history.History;
 
 /** An input other than an order message as text, with the session and the symbol that it names, or 0. */
 record ControlInputText(int session, long symbol, String text) {
@@ -147,6 +150,13 @@ record ControlInputText(int session, long symbol, String text) {
                 yield "audit command_id=" + audit.commandId() + " operator=" + audit.operatorName() + " command="
                         + input.getPayloadText(audit);
             }
+            case HistoryInputDecoder.TEMPLATE_ID ->
+                "history id="
+                        + History.formatId(
+                                input.decode(new HistoryInputDecoder()).historyId());
+            case LoginRenewalInputDecoder.TEMPLATE_ID ->
+                "renew-login session="
+                        + input.decode(new LoginRenewalInputDecoder()).session();
             case RecoveryInputDecoder.TEMPLATE_ID ->
                 "recovery number=" + input.decode(new RecoveryInputDecoder()).recoveryNumber();
             case ContinueInputDecoder.TEMPLATE_ID -> "continue-mass-cancel";

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,11 +45,26 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
             description = "Resumes from the journal of NODE. Without this option the command changes nothing.")
     private @Nullable String confirmation;
 
+    @ArgGroup
+    private @Nullable TailChoice tailChoice;
+
     @Option(names = "--data-root", paramLabel = "DIR", description = "As given to 'wex node'.")
     private @Nullable Path dataRoot;
 
     @Mixin
     private StartTimeoutOption startTimeout;
+
+    private static final class TailChoice {
+        @Option(
+                names = "--keep-tail",
+                required = true,
+                description =
+                        "Keeps the entries after POSITION that the command has listed as a tail, with their fills.")
+        private boolean keepsTail;
+
+        @Option(names = "--void-tail", required = true, description = "Voids that tail.")
+        private boolean voidsTail;
+    }
 
     @Override
     protected void runCommand(AdminClient client) throws IOException, InterruptedException {
@@ -134,9 +150,22 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
                 ? ""
                 : ":" + directories.identity().day().tradingDay();
         report.print(getOutput());
+        RecoveryReport.TailRange range = report.findTail(plan).orElseThrow();
+        JournalTail tail = directories.readTail(plan, range);
+        if (tail.hasInputs()) {
+            getOutput()
+                    .println(
+                            "The tail from position " + range.startPosition() + " to " + range.endPosition()
+                                    + (range.fork().isPresent()
+                                            ? " was saved after that loss."
+                                            : " may have been saved and reported. If the lost replicas elected a later primary, it was not."));
+            tail.printFills(getOutput());
+        }
         getOutput()
                 .println("Nothing was changed. To accept that loss and cancel every open order of partition "
-                        + partition + ", repeat the command with --confirm " + plan + daySuffix);
+                        + partition + ", repeat the command with "
+                        + (tail.hasInputs() ? "--keep-tail or --void-tail, and " : "") + "--confirm " + plan
+                        + daySuffix);
     }
 
     private void applyPlan(AdminClient client, ReplicaDirectories directories, RecoveryPlan plan) throws IOException {
@@ -147,12 +176,19 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
             for (NodeConfig replica : directories.replicas()) {
                 locks.add(PidFile.acquire(openLocalDirectory().getPidFile(replica), "node name " + replica.name()));
             }
+            long keptPosition = plan.position();
             if (!directories.findInterruptedPlan().equals(Optional.of(plan))) {
-                createReport(client, directories).requireMatch(plan, findUsedRecoveryNumber(directories));
+                RecoveryReport report = createReport(client, directories);
+                report.requireMatch(plan, findUsedRecoveryNumber(directories));
+                keptPosition = report.findTail(plan)
+                        .map(range -> selectKeptPosition(directories, plan, range))
+                        .orElse(keptPosition);
             }
-            String commandText = "recover-partition --partition " + partition + " --confirm " + plan;
+            String commandText = "recover-partition --partition " + partition + " --confirm " + plan
+                    + (keptPosition > plan.position() ? " --keep-tail" : "");
             directories.applyPlan(
                     plan,
+                    keptPosition,
                     ControlInputs.encodeAudit(new SecureRandom().nextLong(), client.getOperatorName(), commandText),
                     openLocalDirectory().clusterFile().archiveRoot().isPresent());
         } finally {
@@ -161,6 +197,20 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
         for (NodeConfig replica : directories.replicas()) {
             printProgress("kept the old data in " + directories.getKeptDirectory(replica, plan.recoveryNumber()));
         }
+    }
+
+    /** Confirming the end of the tail keeps it too. */
+    private long selectKeptPosition(ReplicaDirectories directories, RecoveryPlan plan, RecoveryReport.TailRange range) {
+        if (tailChoice != null) {
+            return tailChoice.keepsTail && !tailChoice.voidsTail ? range.endPosition() : range.startPosition();
+        }
+        if (plan.position() < range.endPosition()
+                && directories.readTail(plan, range).hasInputs()) {
+            throw new IllegalStateException("the journal of " + plan.sourceName() + " has a tail from position "
+                    + range.startPosition() + " to " + range.endPosition()
+                    + "; add --keep-tail or --void-tail. Without --confirm, the command lists its fills");
+        }
+        return plan.position();
     }
 
     private void startPartition(AdminClient client, List<NodeConfig> replicas, ReplicaDirectories directories)

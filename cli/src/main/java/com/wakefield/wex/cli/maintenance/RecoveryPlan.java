@@ -7,10 +7,10 @@ import java.util.regex.Pattern;
  * What an operator confirms: that a partition continues from one replica's journal. As text it is the same on every
  * host, and it is valid only while that journal is unchanged.
  *
- * @param position the end of the source's entries that are kept
+ * @param position the end of the source's entries that are kept, apart from a tail that the operator keeps
  */
 record RecoveryPlan(int recoveryNumber, String sourceName, long position) {
-    private static final Pattern FORMAT = Pattern.compile("([1-9]\\d{0,3}):([^:]+):(\\d{1,18})(?::(\\d{8}))?");
+    private static final Pattern FORMAT = Pattern.compile("([1-9]\\d{0,4}):([^:]+):(\\d{1,18})(?::(\\d{8}))?");
 
     /** Parses {@code text}, which may end with the trading day that it was proposed for. */
     static RecoveryPlan parse(String text, int tradingDay) {

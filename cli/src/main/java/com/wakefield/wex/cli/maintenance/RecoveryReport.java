@@ -7,20 +7,21 @@ import com.wakefield.wex.cli.admin.NodeReplies;
 import com.wakefield.wex.cli.output.TextTable;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.protocol.Recoveries;
+import com.wakefield.wex.protocol.history.History;
 import com.wakefield.wex.protocol.packing.PackedOrders;
 import com.wakefield.wex.replication.JournalSummary;
 import com.wakefield.wex.replication.LastRecovery;
 import com.wakefield.wex.replication.RecoveryEvidence;
 import com.wakefield.wex.replication.ReplicaOptions;
 import com.wakefield.wex.replication.SavedEntry;
-import com.wakefield.wex.replication.log.JournalEnd;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -37,6 +38,9 @@ record RecoveryReport(
         List<SavedEntry> recordedEntries,
         LastRecovery recordedRecovery) {
 
+    /** {@code fork} is the history at whose start the set has lost saved entries. */
+    record TailRange(long startPosition, long endPosition, Optional<History> fork) {}
+
     /** {@code usedRecoveryNumber} is the highest that this host has a record of, apart from its journals. */
     RecoveryPlan proposePlan(int usedRecoveryNumber) {
         return new RecoveryPlan(
@@ -48,35 +52,46 @@ record RecoveryReport(
                 getEvidence().findSavedPosition(findSource().getValue()));
     }
 
-    /** Requires an unused number and, if the source is on this host, its current position. */
+    /** Requires an unused number and, if the source is on this host, the position at one end of its tail. */
     void requireMatch(RecoveryPlan plan, int usedRecoveryNumber) {
         if (plan.recoveryNumber() < proposePlan(usedRecoveryNumber).recoveryNumber()) {
             throw new IllegalStateException("--confirm " + plan
                     + " has the number of an earlier recovery of this day; run the command without --confirm");
         }
-        journals.forEach((replica, journal) -> {
-            long savedPosition = getEvidence().findSavedPosition(journal);
-            if (replica.name().equals(plan.sourceName())
-                    && savedPosition != plan.position()
-                    && findMaxPosition(journal) != plan.position()
-                    && !listEarlierForks(journal).containsKey(plan.position())) {
-                throw new IllegalStateException("--confirm " + plan + " does not match the journal of " + replica.name()
-                        + ", which is intact and saved to position " + savedPosition
-                        + "; run the command without --confirm");
-            }
-        });
+        findTail(plan)
+                .filter(tail -> tail.startPosition() != plan.position() && tail.endPosition() != plan.position())
+                .ifPresent(tail -> {
+                    throw new IllegalStateException("--confirm " + plan + " does not match the journal of "
+                            + plan.sourceName() + ", which is intact and saved to position " + tail.startPosition()
+                            + "; run the command without --confirm");
+                });
+    }
+
+    /** Returns the entries that only an operator can decide on, if the source of {@code plan} is on this host. */
+    Optional<TailRange> findTail(RecoveryPlan plan) {
+        return journals.entrySet().stream()
+                .filter(entry -> entry.getKey().name().equals(plan.sourceName()))
+                .map(Map.Entry::getValue)
+                .map(journal -> new TailRange(
+                        getEvidence().findSavedPosition(journal),
+                        getEvidence().findTailEndPosition(journal),
+                        getEvidence().findFork(journal)))
+                .findFirst();
     }
 
     void print(PrintWriter output) {
-        TextTable table =
-                new TextTable("REPLICA", "INTACT_TO", "LAST_INPUT_TIME", "ONCE_REACHED", "HIGHEST_EPOCH", "SAVED_TO");
+        TextTable table = new TextTable(
+                "REPLICA", "INTACT_TO", "LAST_INPUT_TIME", "ONCE_REACHED", "HIGHEST_EPOCH", "SAVED_TO", "HISTORIES");
         journals.forEach((replica, journal) -> table.addRow(
                 replica.name(),
                 journal.getIntactPosition(),
                 journal.lastInputNs() == 0 ? "" : Instant.EPOCH.plusNanos(journal.lastInputNs()),
                 journal.reachedPosition(),
                 journal.highestEpoch(),
-                getEvidence().findSavedPosition(journal)));
+                getEvidence().findSavedPosition(journal),
+                journal.intactEntries().getHistoryChain().listIds(Long.MAX_VALUE).stream()
+                        .map(History::formatId)
+                        .collect(Collectors.joining(","))));
         table.print(output);
         journals.forEach((replica, journal) ->
                 journal.haltCause().ifPresent(cause -> output.println(replica.name() + " halted: " + cause)));
@@ -92,41 +107,13 @@ record RecoveryReport(
         seenEntries.failures().forEach((node, cause) -> output.println(node.name() + " does not answer: " + cause));
         JournalSummary source = findSource().getValue();
         printLosses(output, findSource().getKey().name(), source);
-        if ((source.findLostEntry().isPresent() || source.findLostReport().isPresent())
-                && journals.size() < ReplicaOptions.REPLICA_COUNT) {
-            getEvidence().listColdStarts(source).stream()
-                    .findFirst()
-                    .ifPresent(start ->
-                            output.println("Ignore a higher position of another host if its LAST_INPUT_TIME is after "
-                                    + Instant.EPOCH.plusNanos(start.timeNs())
-                                    + ": that journal was continued after this loss."));
-        }
-        listEarlierForks(source)
-                .forEach((position, time) -> output.println(
-                        "If the data was lost or restored before the cold start at " + time + ", confirm position "
-                                + position + " instead. Otherwise the notices would name lost reports as surviving."));
-        if (findMaxPosition(source) == getEvidence().findSavedPosition(source)) {
-            return;
-        }
-        if (getEvidence().showsLaterEpoch(source)) {
-            output.println(
-                    "The set went on to save the entries up to position " + findMaxPosition(source)
-                            + " after it had lost others. Confirm that position instead to keep them. The notices then do not name the lost reports, whose numbers were used again.");
-        } else {
-            output.println("The entries up to position " + findMaxPosition(source)
-                    + " may be saved too. Confirm that position instead only if the gateways' logs show no primary after epoch "
-                    + source.highestEpoch() + ".");
-        }
-    }
-
-    /**
-     * Only an operator can know that the lost replicas elected no primary before they failed, or choose to keep what a
-     * set saved after a loss.
-     */
-    private long findMaxPosition(JournalSummary journal) {
-        return getEvidence().showsLaterEpoch(journal)
-                ? getEvidence().findSavedPositionAfterFork(journal)
-                : getEvidence().findValidPosition(journal);
+        getEvidence()
+                .findFork(source)
+                .ifPresent(fork -> output.println("The set lost saved entries before history "
+                        + History.formatId(fork.id()) + ", which starts at position " + fork.startPosition() + "."
+                        + (journals.size() < ReplicaOptions.REPLICA_COUNT
+                                ? " Ignore a higher position of a host that lists that history."
+                                : "")));
     }
 
     /**
@@ -136,16 +123,6 @@ record RecoveryReport(
     private Map.Entry<NodeConfig, JournalSummary> findSource() {
         return Collections.max(
                 journals.entrySet(), Map.Entry.comparingByValue(comparing(getEvidence()::findSavedPosition)));
-    }
-
-    /** Returns the position and time of each earlier cold start at which the entries may have been lost instead. */
-    private Map<Long, Instant> listEarlierForks(JournalSummary journal) {
-        long savedPosition = getEvidence().findSavedPosition(journal);
-        Map<Long, Instant> timesByPosition = new TreeMap<>();
-        getEvidence().listPossibleForks(journal).stream()
-                .filter(start -> start.savedPosition() > 0 && start.savedPosition() < savedPosition)
-                .forEach(start -> timesByPosition.put(start.savedPosition(), Instant.EPOCH.plusNanos(start.timeNs())));
-        return timesByPosition;
     }
 
     private RecoveryEvidence getEvidence() {
@@ -159,7 +136,7 @@ record RecoveryReport(
     }
 
     private static SavedEntry convertEntry(SeenEntry seen) {
-        return new SavedEntry(new JournalEnd(seen.epoch(), seen.position()), seen.epochChecksum());
+        return new SavedEntry(seen.epoch(), seen.position(), seen.historyIds());
     }
 
     private void printLosses(PrintWriter output, String sourceName, JournalSummary source) {

@@ -4,7 +4,6 @@ import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.TextFiles;
 import com.wakefield.wex.partition.ReplicaNode;
-import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.replication.DataDirectory;
 import com.wakefield.wex.replication.ExternalSavedEnd;
 import com.wakefield.wex.replication.JournalSummary;
@@ -48,6 +47,11 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity
         Map<NodeConfig, JournalSummary> journals = new LinkedHashMap<>();
         replicas.forEach(replica -> journals.put(replica, readJournal(getDirectory(replica))));
         return journals;
+    }
+
+    JournalTail readTail(RecoveryPlan plan, RecoveryReport.TailRange range) {
+        return JournalTail.read(
+                new FileSystemDisk(dataRoot.resolve(plan.sourceName())), range.startPosition(), range.endPosition());
     }
 
     /** Returns whether {@code plan} has replaced every directory. */
@@ -101,16 +105,18 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity
     /**
      * Replaces the directories of the stopped replicas. It continues an earlier call that was interrupted.
      *
+     * @param keptPosition the end of the source's entries that are kept
      * @param hasArchiveRoot whether the replicas link new archives themselves
      */
-    void applyPlan(RecoveryPlan plan, DirectBuffer auditInput, boolean hasArchiveRoot) throws IOException {
+    void applyPlan(RecoveryPlan plan, long keptPosition, DirectBuffer auditInput, boolean hasArchiveRoot)
+            throws IOException {
         List<NodeConfig> remaining =
                 replicas.stream().filter(replica -> !isReplaced(replica, plan)).toList();
         finishReplacements(plan);
         // Everything that can fail for a foreseeable reason precedes the first move.
         if (!findInterruptedPlan().equals(Optional.of(plan))) {
             for (NodeConfig replica : remaining) {
-                prepareReplacement(replica, plan, auditInput);
+                prepareReplacement(replica, plan, keptPosition, auditInput);
             }
             for (NodeConfig replica : remaining) {
                 freeName(getKeptDirectory(replica, plan.recoveryNumber()));
@@ -220,30 +226,31 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity
         return dataRoot.resolve(replica.name() + ".recovery.tmp");
     }
 
-    private void prepareReplacement(NodeConfig replica, RecoveryPlan plan, DirectBuffer auditInput) throws IOException {
+    private void prepareReplacement(NodeConfig replica, RecoveryPlan plan, long keptPosition, DirectBuffer auditInput)
+            throws IOException {
         Path directory = Files.createDirectories(getDirectory(replica));
         IoUtil.delete(getReplacement(replica).toFile(), false);
         Disk replacement = new FileSystemDisk(dataRoot).openSubdirectory(getName(getReplacement(replica)));
         DataDirectory.assignIdentity(replacement, identity, LogSizes.DEFAULTS);
         DataDirectory.requireRecovery(replacement, plan.recoveryNumber());
         if (replica.name().equals(plan.sourceName())) {
-            copyJournal(directory, replacement, plan, auditInput);
+            copyJournal(directory, replacement, keptPosition);
+            DataDirectory.startOperatorHistory(
+                    replacement,
+                    LogSizes.DEFAULTS,
+                    plan.recoveryNumber(),
+                    Instant.EPOCH.until(Instant.now(), ChronoUnit.NANOS),
+                    auditInput);
         }
         writePlan(getReplacement(replica).resolve(REPLACEMENT_MARKER_NAME), plan);
     }
 
-    private void copyJournal(Path directory, Disk replacement, RecoveryPlan plan, DirectBuffer auditInput)
-            throws IOException {
-        if (Files.getFileStore(dataRoot).getUsableSpace() < plan.position()) {
-            throw new IOException(dataRoot + " needs " + plan.position() + " free bytes for a copy of the journal");
+    private void copyJournal(Path directory, Disk replacement, long endPosition) throws IOException {
+        if (Files.getFileStore(dataRoot).getUsableSpace() < endPosition) {
+            throw new IOException(dataRoot + " needs " + endPosition + " free bytes for a copy of the journal");
         }
-
         try (JournalCopier copier = new JournalCopier(replacement, LogSizes.DEFAULTS)) {
-            copier.copyEntries(new FileSystemDisk(directory), plan.position());
-            copier.appendEntry(
-                    Recoveries.moveCounter(readJournal(directory).highestEpoch(), plan.recoveryNumber()),
-                    Instant.EPOCH.until(Instant.now(), ChronoUnit.NANOS),
-                    auditInput);
+            copier.copyEntries(new FileSystemDisk(directory), endPosition);
         }
     }
 }

@@ -20,6 +20,7 @@ import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.StopSendingDecoder;
 import com.wakefield.wex.protocol.codec.StopSendingEncoder;
 import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
+import com.wakefield.wex.protocol.codec.StreamSegmentsDecoder;
 import com.wakefield.wex.protocol.codec.TimeReplyDecoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
@@ -95,7 +96,7 @@ final class SessionConnection implements ConnectionHandler {
         this.replayStart = options.replayStart();
         for (StreamPosition position : options.resumePositions()) {
             if (position.session() != StreamPosition.OTHER_SESSIONS && position.appliesTo(options.tradingDay())) {
-                positions.set(position.session(), position.partition(), position.lastReportSequence());
+                positions.set(position);
             } else {
                 // The application has processed none of this day's reports in the streams that it has no position of.
                 replayStart = ReplayStart.START_OF_DAY;
@@ -182,6 +183,7 @@ final class SessionConnection implements ConnectionHandler {
         switch (frame.getType()) {
             case ReportDecoder.TEMPLATE_ID -> onReport(frame.decode(reportDecoder));
             case StreamOpenedDecoder.TEMPLATE_ID -> onStreamOpened(frame.decode(new StreamOpenedDecoder()));
+            case StreamSegmentsDecoder.TEMPLATE_ID -> positions.setHistory(frame);
             case LoginAcceptedDecoder.TEMPLATE_ID -> onLoginAccepted(connection, frame);
             case LoginRejectedDecoder.TEMPLATE_ID -> onLoginRejected(frame.decode(new LoginRejectedDecoder()));
             case TimeReplyDecoder.TEMPLATE_ID -> deadlineClock.onReply(frame.decode(timeReplyDecoder));

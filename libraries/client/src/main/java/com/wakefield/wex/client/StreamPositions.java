@@ -1,13 +1,19 @@
 package com.wakefield.wex.client;
 
+import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ResumeStreamEncoder;
+import com.wakefield.wex.protocol.codec.StreamSegmentsDecoder;
+import com.wakefield.wex.protocol.codec.StreamSegmentsEncoder;
+import com.wakefield.wex.protocol.history.StreamHistory;
 import com.wakefield.wex.transport.Connection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** The last report delivered from each stream of a session. */
 public final class StreamPositions {
@@ -15,30 +21,35 @@ public final class StreamPositions {
 
     private final Long2LongHashMap lastSequences = new Long2LongHashMap(UNKNOWN);
 
-    /** A partition that has lost reports uses their numbers again, but with other timestamps. */
-    private final Long2LongHashMap lastTimestampsNs = new Long2LongHashMap(Long.MIN_VALUE);
+    /** A partition that has lost reports uses their numbers again, but in another history. */
+    private final Long2ObjectHashMap<StreamHistory> histories = new Long2ObjectHashMap<>();
 
     /** Returns the last report of a stream, or a negative number if it is unknown. */
     public long get(int session, int partition) {
         return lastSequences.get(composeKey(session, partition));
     }
 
-    /** Returns the timestampNs of the last report of a stream, or 0 if it is unknown. */
-    public long getTimestampNs(int session, int partition) {
-        return lastTimestampsNs.getOrDefault(composeKey(session, partition), 0);
+    public StreamHistory getHistory(int session, int partition) {
+        return histories.getOrDefault(composeKey(session, partition), StreamHistory.UNKNOWN);
     }
 
-    /** Keeps the stream's timestamp only if {@code lastReportSequence} is unchanged. */
     public void set(int session, int partition, long lastReportSequence) {
-        if (lastReportSequence != get(session, partition)) {
-            set(session, partition, lastReportSequence, 0);
-        }
+        lastSequences.put(composeKey(session, partition), lastReportSequence);
     }
 
-    public void set(int session, int partition, long lastReportSequence, long timestampNs) {
-        long key = composeKey(session, partition);
-        lastSequences.put(key, lastReportSequence);
-        lastTimestampsNs.put(key, timestampNs);
+    public void setHistory(int session, int partition, StreamHistory history) {
+        histories.put(composeKey(session, partition), history);
+    }
+
+    /** Records the history in a {@code StreamSegments} message. */
+    public void setHistory(Frame message) {
+        StreamSegmentsDecoder stream = message.decode(new StreamSegmentsDecoder());
+        setHistory(stream.session(), stream.partition(), StreamHistory.decodePayload(message, stream));
+    }
+
+    void set(StreamPosition position) {
+        set(position.session(), position.partition(), position.lastReportSequence());
+        setHistory(position.session(), position.partition(), StreamHistory.parseText(position.history()));
     }
 
     /** Records a sequenced report, which must be the next of its stream. */
@@ -49,7 +60,6 @@ public final class StreamPositions {
             throw new ProtocolException("report " + sequence + " of session " + report.session() + " in partition "
                     + report.partition() + " does not follow report " + lastSequences.get(key));
         }
-        lastTimestampsNs.put(key, report.timestampNs());
     }
 
     /** Appends the ResumeStream messages that continue from these positions. */
@@ -62,10 +72,15 @@ public final class StreamPositions {
             connection
                     .append(new ResumeStreamEncoder())
                     .lastReportSequence(position.lastReportSequence())
-                    .lastTimestampNs(getTimestampNs(position.session(), position.partition()))
                     .session(position.session())
                     .partition(position.partition())
                     .openingLoginNumber(openingLoginNumbersByPartition.applyAsInt(position.partition()));
+            byte[] history =
+                    getHistory(position.session(), position.partition()).encode();
+            connection
+                    .append(new StreamSegmentsEncoder(), new UnsafeBuffer(history), 0, history.length)
+                    .session(position.session())
+                    .partition(position.partition());
         }
     }
 
@@ -75,8 +90,12 @@ public final class StreamPositions {
 
     List<StreamPosition> toList(int tradingDay) {
         List<StreamPosition> positions = new ArrayList<>();
-        lastSequences.forEachLong((key, sequence) ->
-                positions.add(new StreamPosition((int) (key >> Integer.SIZE), (int) key, sequence, tradingDay)));
+        lastSequences.forEachLong((key, sequence) -> positions.add(new StreamPosition(
+                (int) (key >> Integer.SIZE),
+                (int) key,
+                sequence,
+                tradingDay,
+                histories.getOrDefault(key, StreamHistory.UNKNOWN).formatText())));
         return positions;
     }
 

@@ -15,8 +15,10 @@ import com.wakefield.wex.protocol.codec.ContinueInputDecoder;
 import com.wakefield.wex.protocol.codec.DelistInputDecoder;
 import com.wakefield.wex.protocol.codec.DisconnectInputDecoder;
 import com.wakefield.wex.protocol.codec.HaltInputDecoder;
+import com.wakefield.wex.protocol.codec.HistoryInputDecoder;
 import com.wakefield.wex.protocol.codec.KillSwitchInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
+import com.wakefield.wex.protocol.codec.LoginRenewalInputDecoder;
 import com.wakefield.wex.protocol.codec.MarkInputDecoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
 import com.wakefield.wex.protocol.codec.MemberNameInputDecoder;
@@ -76,6 +78,8 @@ final class MarketControl {
                 operatorCanceler.applyCancel(input.decode(new OperatorCancelInputDecoder()));
             case DisconnectInputDecoder.TEMPLATE_ID -> onDisconnect(input.decode(new DisconnectInputDecoder()));
             case AuditInputDecoder.TEMPLATE_ID -> onAudit(input.decode(new AuditInputDecoder()));
+            case HistoryInputDecoder.TEMPLATE_ID -> state.startIdRange(reports.getTimestampNs());
+            case LoginRenewalInputDecoder.TEMPLATE_ID -> {}
             case RecoveryInputDecoder.TEMPLATE_ID ->
                 onRecovery(input.decode(new RecoveryInputDecoder()).recoveryNumber());
             default -> throw input.createUnexpectedTypeException();
@@ -108,7 +112,7 @@ final class MarketControl {
     private Session findOrAddSession(int id) {
         boolean isNew = state.findSession(id) == null;
         Session session = state.findOrAddSession(id);
-        if (isNew && state.getRecoveryNumber() > 0 && state.rules.recoversLaterNumbers()) {
+        if (isNew && state.recoveryNumber > 0 && state.rules.recoversLaterNumbers()) {
             // The session may have traded in lost entries.
             reportRecovery(session);
         }
@@ -241,11 +245,16 @@ final class MarketControl {
     }
 
     private void onRecovery(int recoveryNumber) {
-        if (recoveryNumber <= state.getRecoveryNumber()) {
+        if (recoveryNumber <= state.recoveryNumber) {
             return;
         }
-        state.exchangeOrderCount = Recoveries.moveCounter(state.exchangeOrderCount, recoveryNumber);
-        state.matchCount = Recoveries.moveCounter(state.matchCount, recoveryNumber);
+        state.recoveryNumber = recoveryNumber;
+        if (state.rules.hasClockIdRanges()) {
+            state.startIdRange(reports.getTimestampNs());
+        } else {
+            state.exchangeOrderCount = Recoveries.moveCounter(state.exchangeOrderCount, recoveryNumber);
+            state.matchCount = Recoveries.moveCounter(state.matchCount, recoveryNumber);
+        }
         for (OrderBook book : state.books) {
             recordStatusEvent(book, Recoveries.moveCounter(book.getSymbolSequence(), recoveryNumber) + 1);
         }
@@ -263,7 +272,7 @@ final class MarketControl {
 
     private void reportRecovery(Session session) {
         long survivingSequence = session.lastReportSequence;
-        session.lastReportSequence = Recoveries.moveCounter(survivingSequence, state.getRecoveryNumber());
+        session.lastReportSequence = Recoveries.moveCounter(survivingSequence, state.recoveryNumber);
         reports.reportRecovery(session, survivingSequence);
         session.survivingSequencesByNotice.put(session.lastReportSequence, survivingSequence);
     }

@@ -65,6 +65,7 @@ public final class MarketState implements AutoCloseable {
     public int partition;
     public long exchangeOrderCount;
     public long matchCount;
+    public int recoveryNumber;
     public boolean isMarketClosed;
     public boolean isMarketHalted;
 
@@ -83,7 +84,7 @@ public final class MarketState implements AutoCloseable {
             book = new OrderBook(levels, bookTable.getAddress(listingIndex), listingIndex, referencePrice);
             if (rules.recoversLaterNumbers()) {
                 // A lost entry may have listed the symbol.
-                Book.setLastEvent(book.getAddress(), Recoveries.moveCounter(0, getRecoveryNumber()), 0);
+                Book.setLastEvent(book.getAddress(), Recoveries.moveCounter(0, recoveryNumber), 0);
             }
             books.add(book);
             levels.setSymbolCount(books.size());
@@ -218,8 +219,11 @@ public final class MarketState implements AutoCloseable {
         return Book.getSide(bookTable.getAddress(Order.getListingIndex(order)), Order.getSide(order));
     }
 
-    int getRecoveryNumber() {
-        return Recoveries.getRecoveryNumber(exchangeOrderCount);
+    /** Moves exchange order IDs and match IDs past those that lost entries can have used until {@code timestampNs}. */
+    void startIdRange(long timestampNs) {
+        long ordinal = MarketRules.computeIdRangeStart(tradingDay, timestampNs);
+        exchangeOrderCount = Math.max(exchangeOrderCount, ordinal);
+        matchCount = Math.max(matchCount, ordinal);
     }
 
     long assignExchangeOrderId() {

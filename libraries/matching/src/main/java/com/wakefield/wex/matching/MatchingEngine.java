@@ -212,7 +212,7 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
 
     /** Returns the number of the last {@code RecoveryInput}, or 0. */
     public int getRecoveryNumber() {
-        return state.getRecoveryNumber();
+        return state.recoveryNumber;
     }
 
     /** Returns the book of {@code symbol}, or null if it is not listed. */

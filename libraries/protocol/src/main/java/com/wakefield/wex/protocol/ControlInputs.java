@@ -8,6 +8,7 @@ import com.wakefield.wex.protocol.codec.DelistInputEncoder;
 import com.wakefield.wex.protocol.codec.DisconnectInputEncoder;
 import com.wakefield.wex.protocol.codec.HaltInputEncoder;
 import com.wakefield.wex.protocol.codec.KillSwitchInputEncoder;
+import com.wakefield.wex.protocol.codec.LoginRenewalInputEncoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputEncoder;
 import com.wakefield.wex.protocol.codec.MemberNameInputEncoder;
 import com.wakefield.wex.protocol.codec.PartitionRulesInputEncoder;
@@ -89,6 +90,10 @@ public final class ControlInputs {
         DirectBuffer frame = Frame.allocate(encoder, commandText.getBytes(UTF_8));
         encoder.commandId(commandId).operatorName(operatorName);
         return frame;
+    }
+
+    public static DirectBuffer encodeLoginRenewal(int session) {
+        return encodeInput(new LoginRenewalInputEncoder(), input -> input.session(session));
     }
 
     public static DirectBuffer encodeRecovery(int recoveryNumber) {

@@ -1,5 +1,8 @@
 package com.wakefield.wex.protocol;
 
+import java.time.LocalDate;
+import java.util.concurrent.TimeUnit;
+
 /** The constants of docs/matching.md. Changing one changes what a journal means, and needs a new {@link #VERSION}. */
 public final class MarketRules {
     public static final int VERSION = 4;
@@ -36,7 +39,33 @@ public final class MarketRules {
     /** The longest time that an enter or a replace is queued before it is answered with busy. */
     public static final int MAX_QUEUED_US = 5_000;
 
+    /** More exchange order IDs than a partition can assign in a microsecond. */
+    private static final int ID_ORDINALS_PER_US = 4;
+
+    /** A trading date can be ahead of the clock, as over a weekend. */
+    private static final int ID_RANGE_LEAD_DAYS = 7;
+
+    /** Keeps IDs below 2^53, which JSON readers represent exactly. */
+    private static final long ID_RANGE_PERIOD_US = TimeUnit.DAYS.toMicros(25);
+
     private MarketRules() {}
+
+    /**
+     * Returns the ordinal after which a history that starts at {@code timestampNs} assigns IDs. A restored journal
+     * cannot know the IDs of its lost entries, but those were assigned earlier.
+     *
+     * @param tradingDay YYYYMMDD, or 0 before the day has started
+     */
+    public static long computeIdRangeStart(int tradingDay, long timestampNs) {
+        if (tradingDay == 0) {
+            return 0;
+        }
+        long originDay = LocalDate.of(tradingDay / 10_000, tradingDay / 100 % 100, tradingDay % 100)
+                        .toEpochDay()
+                - ID_RANGE_LEAD_DAYS;
+        long elapsedUs = TimeUnit.NANOSECONDS.toMicros(timestampNs) - TimeUnit.DAYS.toMicros(originDay);
+        return Math.floorMod(elapsedUs, ID_RANGE_PERIOD_US) * ID_ORDINALS_PER_US;
+    }
 
     /** Returns a partition's {@code ordinal}-th exchange order ID or match ID, which no other partition assigns. */
     public static long composeExchangeId(int partition, long ordinal) {

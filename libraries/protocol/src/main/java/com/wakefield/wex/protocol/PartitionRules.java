@@ -61,6 +61,11 @@ public record PartitionRules(int version, int maxOpenOrdersPerSession, int maxOp
         return version >= 3;
     }
 
+    /** Before version 4, a recovery moves exchange order IDs and match IDs to the range of its number. */
+    public boolean hasClockIdRanges() {
+        return version >= 4;
+    }
+
     /** Before version 3, each mass cancel runs a step at once, and can count orders that an earlier one covers. */
     public boolean hasOrderedMassCancels() {
         return version >= 3;

@@ -2,9 +2,8 @@ package com.wakefield.wex.protocol;
 
 /**
  * How a partition numbers things after an operator has recovered it from a journal that may lack saved entries. Nobody
- * knows which numbers the lost entries used, so every counter moves to a range of its own: epochs, report and symbol
- * sequences, and the ordinals of exchange order IDs and match IDs. In decimal, a counter reads as the recovery number
- * followed by eleven digits that go on counting.
+ * knows which numbers the lost entries used, so every counter moves to a range of its own: epochs, and report and
+ * symbol sequences. In decimal, a counter reads as the recovery number followed by eleven digits that go on counting.
  */
 public final class Recoveries {
     /** More than a partition can count in a day: a million events per second reach it after 27 hours. */

@@ -1,16 +1,23 @@
 package com.wakefield.wex.replication;
 
 import com.wakefield.wex.config.ClusterDay;
+import com.wakefield.wex.protocol.Recoveries;
+import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.replication.log.ForeignDataException;
 import com.wakefield.wex.replication.log.IdentityFile;
+import com.wakefield.wex.replication.log.JournalCopier;
+import com.wakefield.wex.replication.log.JournalIndex;
+import com.wakefield.wex.replication.log.JournalReader;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.replication.log.LogVerifier;
+import com.wakefield.wex.replication.log.SegmentFiles;
 import com.wakefield.wex.replication.log.SegmentIdentities;
 import com.wakefield.wex.replication.log.ValueFile;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskTree;
 import java.util.Optional;
+import org.agrona.DirectBuffer;
 
 /**
  * Decides whose data a node's directory holds, before the node uses any of it. docs/storage.md has the rules. Every
@@ -107,6 +114,38 @@ public record DataDirectory(DiskTree directory, DiskTree dataRoot, String nodeNa
             file.write(recoveryNumber);
             file.sync();
         }
+    }
+
+    /**
+     * Makes the journal on {@code disk} the source of recovery {@code recoveryNumber}: appends an entry with
+     * {@code inputs} in that recovery's first epoch. The next cold election starts a history there. This reads only the
+     * entries after the newest snapshot.
+     */
+    public static void startOperatorHistory(
+            Disk disk, LogSizes sizes, int recoveryNumber, long wallClockNs, DirectBuffer inputs) {
+        JournalIndex index = readJournalIndex(disk, sizes);
+        if (recoveryNumber <= Recoveries.getRecoveryNumber(index.getLastEpoch())) {
+            throw new IllegalArgumentException("recoveryNumber " + recoveryNumber + " is not above that of epoch "
+                    + index.getLastEpoch() + " in " + disk);
+        }
+        requireRecovery(disk, recoveryNumber);
+        try (JournalCopier copier = new JournalCopier(disk, sizes, index)) {
+            copier.appendEntry(Recoveries.moveCounter(index.getLastEpoch(), recoveryNumber), wallClockNs, inputs);
+        }
+    }
+
+    /** Returns the index of the intact journal on {@code disk}, from its newest snapshot and the entries after that. */
+    public static JournalIndex readJournalIndex(Disk disk, LogSizes sizes) {
+        JournalIndex index = SnapshotStore.readHeaders(disk)
+                .map(SnapshotStore.Header::journalIndex)
+                .findFirst()
+                .orElseGet(JournalIndex::new);
+        try (JournalReader reader = new JournalReader(new SegmentFiles(disk, LogKind.JOURNAL, sizes), index)) {
+            while (reader.readEntry() != null) {
+                // The reader extends index.
+            }
+        }
+        return index;
     }
 
     /** Moves the data aside if its identity file names a day before {@code day}. */

@@ -12,9 +12,8 @@ import com.wakefield.wex.protocol.codec.VoteRequestDecoder;
 import com.wakefield.wex.protocol.codec.VoteRequestEncoder;
 import com.wakefield.wex.protocol.codec.VoteResponseDecoder;
 import com.wakefield.wex.protocol.codec.VoteResponseEncoder;
+import com.wakefield.wex.protocol.history.History;
 import com.wakefield.wex.replication.log.JournalEnd;
-import com.wakefield.wex.replication.log.JournalIndex;
-import com.wakefield.wex.replication.log.ReadError;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.EventRecorder.Kind;
@@ -52,7 +51,7 @@ final class Election {
     private final PeerSet peerSet;
     private final Storage<?> storage;
     private final PrimaryRole primaryRole;
-    private final RollbackDetector rollbackDetector;
+    private final ColdElectionGuard coldElectionGuard;
     private @Nullable Ballot preVote;
     private @Nullable Ballot ballot;
     private long nextAttemptNs;
@@ -60,8 +59,6 @@ final class Election {
     private ReplicaRole roleWhenGranted = ReplicaRole.NULL_VAL;
     private long voteDeadlineNs;
     private long firstElectionNs = Long.MAX_VALUE;
-    private long emptyJournalsNs = Long.MAX_VALUE;
-    private boolean reportedLostEntries;
 
     /** One round of requests by this replica. */
     private static final class Ballot {
@@ -84,14 +81,14 @@ final class Election {
             PeerSet peerSet,
             Storage<?> storage,
             PrimaryRole primaryRole,
-            RollbackDetector rollbackDetector) {
+            ColdElectionGuard coldElectionGuard) {
         this.loop = loop;
         this.ownIndex = ownIndex;
         this.state = state;
         this.peerSet = peerSet;
         this.storage = storage;
         this.primaryRole = primaryRole;
-        this.rollbackDetector = rollbackDetector;
+        this.coldElectionGuard = coldElectionGuard;
     }
 
     void poll(long nowNs) {
@@ -190,7 +187,7 @@ final class Election {
         if (epoch == state.getEpoch() && voter.isConnected() && voter.getConnection() == connection) {
             LOG.info("took over as the primary of epoch {}", epoch);
             cancel();
-            startAsPrimary(Kind.HANDOVER);
+            startAsPrimary(Kind.HANDOVER, History.NO_ID);
             // The vote doubles as a follow request, which saves a round trip before the first entry is saved.
             if (state.isPrimary()) {
                 primaryRole.reconcileBackup(voter, voterEnd, false);
@@ -216,28 +213,42 @@ final class Election {
         if (round.phase == VotePhase.PRE_VOTE) {
             // The best journal of a cold election lacks no saved entry. The votes count only once that is stored.
             state.tryClearLostJournal();
-            if (round.cold) {
-                recordColdStart(state.getEpoch() + 1);
-            }
-            state.adoptEpoch(state.getEpoch() + 1);
+
+            recordVote(
+                    state.getEpoch() + 1,
+                    startsHistory(round),
+                    round.nonce,
+                    storage.getHistoryChain().getLastId());
             startBallot(new Ballot(VotePhase.VOTE, round.nonce, round.cold), lastVoter);
         } else if (round.phase == VotePhase.VOTE && round.cold) {
             startBallot(new Ballot(VotePhase.CONFIRM, round.nonce, true), lastVoter);
         } else {
             LOG.info("won the {} election of epoch {}", round.cold ? "cold" : "normal", state.getEpoch());
-            startAsPrimary(round.cold || storage.getJournalEnd().position() == 0 ? Kind.COLD_ELECTION : Kind.FAILOVER);
+            if (startsHistory(round)) {
+                startAsPrimary(Kind.COLD_ELECTION, round.nonce);
+            } else {
+                startAsPrimary(Kind.FAILOVER, History.NO_ID);
+            }
         }
     }
 
-    private void recordColdStart(long epoch) {
-        storage.getSavedEndRecord().onColdStart(epoch);
-        state.recordColdStart(epoch, storage.getSavedEndRecord().getPosition());
+    private boolean startsHistory(Ballot round) {
+        return round.cold || storage.getJournalEnd().position() == 0;
     }
 
-    private void startAsPrimary(Kind kind) {
+    private void recordVote(long epoch, boolean startsHistory, long historyId, long parentHistoryId) {
+        if (startsHistory) {
+            storage.getSavedEndRecord().onColdStart(epoch);
+            state.voteForHistory(epoch, historyId, parentHistoryId);
+        } else {
+            state.adoptEpoch(epoch);
+        }
+    }
+
+    private void startAsPrimary(Kind kind, long historyId) {
         // Linking the + operator at its first use would delay the first entries by milliseconds.
         loop.getEventRecorder().recordEvent(kind, "is the primary of epoch ".concat(Long.toString(state.getEpoch())));
-        primaryRole.start();
+        primaryRole.start(historyId);
     }
 
     private boolean isVoteUnderWay() {
@@ -254,8 +265,8 @@ final class Election {
                 .filter(peer -> peer.hasRole(ReplicaRole.RECOVERING))
                 .count();
         boolean needsColdElection = recoveringPeerCount >= (state.isRecovering() ? 1 : 2);
-        boolean canBeCandidate =
-                (needsColdElection ? canStartColdElection() : !state.isRecovering()) && !defersFirstElection();
+        boolean canBeCandidate = (needsColdElection ? coldElectionGuard.canBeCandidate() : !state.isRecovering())
+                && !defersFirstElection();
         // A replica could take no inputs before it has applied its backlog, so until then it only votes.
         if (!canBeCandidate
                 || storage.isStalled(loop.getNowNs())
@@ -265,7 +276,8 @@ final class Election {
         }
         // A repeated request keeps its nonce, because the round trip may be longer than the retry interval.
         if (preVote == null || preVote.cold != needsColdElection) {
-            preVote = new Ballot(VotePhase.PRE_VOTE, loop.getRandom().nextLong(), needsColdElection);
+            preVote = new Ballot(
+                    VotePhase.PRE_VOTE, loop.getRandom().nextLong(History.MIN_ID, Long.MAX_VALUE), needsColdElection);
         }
         sendRequests(preVote, state.getEpoch() + 1);
     }
@@ -276,141 +288,6 @@ final class Election {
             firstElectionNs = Math.min(firstElectionNs, loop.getNowNs() + ownIndex * FIRST_ELECTION_DELAY_NS);
         }
         return state.getEpoch() == 0 && loop.getNowNs() < firstElectionNs;
-    }
-
-    /** A saved entry is in two journals. If two once held more than the best now does, one may have been lost. */
-    private boolean canStartColdElection() {
-        if (!peerSet.getPeers().stream().allMatch(Peer::hasAnswered)) {
-            return false;
-        }
-        List<Peer.Status> statuses =
-                peerSet.getPeers().stream().map(Peer::getStatus).toList();
-        JournalEnd ownEnd = storage.getJournalEnd();
-        if (statuses.stream().anyMatch(status -> status.journalEnd().isAfter(ownEnd))) {
-            return false;
-        }
-        JournalEnd reachedEnd = storage.getReachedEnd(state.isRecovering());
-        long savedPosition = statuses.stream()
-                .mapToLong(Peer.Status::recordedSavedPosition)
-                .reduce(storage.getRecordedSavedPosition(), Math::max);
-        // One such peer counts as damaged, and decides by its vote. Its status cannot show that this data is foreign.
-        int maxUnreadablePeerCount = ownEnd.position() == 0 || state.hasCopiedData() ? 0 : 1;
-        long unreadablePeerCount = statuses.stream()
-                .filter(status -> status.syncedEnd().equals(Storage.UNKNOWN_END))
-                .count();
-        if (reachedEnd.equals(Storage.UNKNOWN_END) || unreadablePeerCount > maxUnreadablePeerCount) {
-            reportReadError();
-            return false;
-        }
-        if (ownEnd.position() == 0 && savedPosition > 0) {
-            stopIfJournalsStayEmpty();
-            return false;
-        }
-        // An emptied or restored directory has no record of its end. An operator's recovery empties two on purpose.
-        boolean isDamaged = reachedEnd.isAfter(ownEnd);
-        boolean countsEmptied = isDamaged || (savedPosition > 0 && !storage.hasPendingRecovery());
-        long damagedCount = peerSet.getPeers().stream()
-                .filter(peer -> peer.getStatus().syncedEnd().isAfter(ownEnd)
-                        || (countsEmptied
-                                && (wasEmptied(peer) || peer.getStatus().journalOutdated())))
-                .count();
-        if (isDamaged || (countsEmptied && (state.hasLostJournal() || state.hasOutdatedJournal()))) {
-            damagedCount++;
-        }
-        boolean mayHaveLostEntries = damagedCount >= 2 || savedPosition > ownEnd.position();
-        if (mayHaveLostEntries && !reportedLostEntries) {
-            reportedLostEntries = true;
-            LOG.error(
-                    "cannot elect a primary: this journal is the most advanced and ends at {}, but {} once reached further or are emptied or restored, and position {} was saved; mount any missing data volume, or unless this data is from a copy of the cluster, see wex admin recover-partition",
-                    ownEnd,
-                    damagedCount,
-                    savedPosition);
-        }
-        return !mayHaveLostEntries && hasEveryRecovery() && isOwnHistory();
-    }
-
-    private void reportReadError() {
-        if (!reportedLostEntries) {
-            reportedLostEntries = true;
-            LOG.error(
-                    "cannot elect a primary while a read error hides a part of a journal; repair the disk or archive of the replica that has logged 'the journal is unreadable'");
-        }
-    }
-
-    /** The other copy of a hidden entry may have been on a disk that is now empty or old. */
-    private boolean mayHideEntriesAfter(JournalEnd candidateEnd) {
-        return storage.getReachedEnd(state.isRecovering()).equals(Storage.UNKNOWN_END)
-                && (storage.getSyncer().getSyncedEnd().isAfter(candidateEnd)
-                        || storage.getJournal()
-                                .findReadError()
-                                .flatMap(ReadError::hiddenEnd)
-                                .orElse(Storage.UNKNOWN_END)
-                                .isAfter(candidateEnd));
-    }
-
-    /** A peer that has lost its start record too cannot tell that it had a journal. */
-    private boolean wasEmptied(Peer peer) {
-        Peer.Status status = peer.getStatus();
-        return status.journalLost() || (status.journalEnd().position() == 0 && state.isKnownCopy(peer.getIndex()));
-    }
-
-    /**
-     * A saved epoch is in two journals. If neither intact peer has it, either one of them has an old disk, or this
-     * journal has been continued in a copy of the cluster. Only the second needs files from another directory.
-     */
-    private boolean isOwnHistory() {
-        long savedPosition = storage.getSavedEndRecord().getPosition();
-        long savedEpoch =
-                storage.getJournal().getIndex().getEndAt(savedPosition).lastEpoch();
-        List<Peer> compatiblePeers = peerSet.getPeers().stream()
-                .filter(peer -> !hasOtherHistory(peer.getStatus()))
-                .toList();
-        // Two peers with another history exit instead, and name the difference. One would leave a quorum.
-        boolean isForeign = state.hasCopiedData()
-                && !compatiblePeers.isEmpty()
-                && (compatiblePeers.size() == 1 || compatiblePeers.stream().noneMatch(this::wasEmptied))
-                && compatiblePeers.stream()
-                        .map(Peer::getStatus)
-                        .allMatch(status -> status.journalEnd().lastEpoch() < savedEpoch
-                                && status.syncedEnd().lastEpoch() < savedEpoch);
-        if (isForeign && !reportedLostEntries) {
-            reportedLostEntries = true;
-            LOG.error(
-                    "cannot elect a primary: this data is from another directory or an earlier release, and has a saved epoch that both peers lack; if it is from a copy of the cluster, move it away, and otherwise copy it to a peer too");
-        }
-        return !isForeign;
-    }
-
-    /** Returns whether the journal of a peer has another epoch of the same number, or saved entries that this lacks. */
-    private boolean hasOtherHistory(Peer.Status status) {
-        JournalIndex index = storage.getJournal().getIndex();
-        JournalEnd end = status.journalEnd();
-        long savedPosition = status.recordedSavedPosition();
-        return !index.matchesFirstChecksum(end.lastEpoch(), status.lastEpochChecksum())
-                || (savedPosition <= end.position()
-                        && savedPosition > index.getEndOfEpoch(end.lastEpoch()).position());
-    }
-
-    /** An operator confirms a recovery on one host after another, which removes their evidence of the loss. */
-    private boolean hasEveryRecovery() {
-        int recoveryNumber = rollbackDetector.findMissingRecovery();
-        if (recoveryNumber > 0 && !reportedLostEntries) {
-            reportedLostEntries = true;
-            LOG.error(
-                    "cannot elect a primary: no journal has recovery {}; repeat wex admin recover-partition on each host",
-                    recoveryNumber);
-        }
-        return recoveryNumber == 0;
-    }
-
-    /** A peer's status may predate the entry that another has recorded as saved, so this waits for newer ones. */
-    private void stopIfJournalsStayEmpty() {
-        emptyJournalsNs = Math.min(emptyJournalsNs, loop.getNowNs());
-        if (peerSet.getPeers().stream().allMatch(peer -> peer.hasStatusAfter(emptyJournalsNs))) {
-            throw new ReplicaStoppedException(
-                    "cannot elect a primary: this trading day has begun (" + storage.getStartRecord()
-                            + "), but all three journals are empty. Mount the data directories; if they are lost, restore any backup and run wex admin recover-partition, or for a FIX shard delete that record for all three nodes");
-        }
     }
 
     private void startBallot(Ballot round, Peer voter) {
@@ -431,7 +308,8 @@ final class Election {
                         .lastEpoch(end.lastEpoch())
                         .endPosition(end.position())
                         .phase(round.phase)
-                        .cold(Booleans.encode(round.cold));
+                        .cold(Booleans.encode(round.cold))
+                        .lastHistoryId(storage.getHistoryChain().getLastId());
             }
         }
     }
@@ -458,10 +336,9 @@ final class Election {
 
     private boolean decideVote(Peer candidate, VoteRequestDecoder request) {
         boolean granted = isEligible(candidate, request);
-        if (granted && Booleans.decode(request.cold())) {
-            recordColdStart(request.epoch());
-        }
-        state.adoptEpoch(request.epoch());
+
+        boolean startsHistory = Booleans.decode(request.cold()) || request.endPosition() == 0;
+        recordVote(request.epoch(), granted && startsHistory, request.nonce(), request.lastHistoryId());
         if (granted) {
             grantedNonce = request.nonce();
             roleWhenGranted = state.getRole();
@@ -476,8 +353,7 @@ final class Election {
 
     private boolean canVoteFor(VoteRequestDecoder request) {
         boolean isCold = Booleans.decode(request.cold());
-        if (isCold && mayHideEntriesAfter(new JournalEnd(request.lastEpoch(), request.endPosition()))) {
-            reportReadError();
+        if (isCold && !coldElectionGuard.canVoteFor(new JournalEnd(request.lastEpoch(), request.endPosition()))) {
             return false;
         }
         return (isCold || !state.isRecovering()) && compareJournals(request) >= 0;

@@ -1,6 +1,8 @@
 package com.wakefield.wex.replication;
 
 import com.wakefield.wex.config.ClusterDay;
+import com.wakefield.wex.protocol.history.History;
+import com.wakefield.wex.protocol.history.HistoryIds;
 import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.replication.log.JournalIndex;
@@ -9,8 +11,10 @@ import com.wakefield.wex.transport.BackgroundFailures;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * does not stop the replica.
  */
 public final class ExternalSavedEnd implements AutoCloseable {
-    private static final SavedEntry NO_ENTRY = new SavedEntry(JournalEnd.EMPTY, JournalIndex.UNKNOWN_CHECKSUM);
+    private static final int FIRST_ID_INDEX = 4;
 
     private final EventLoop loop;
     private final Worker worker;
@@ -48,7 +52,7 @@ public final class ExternalSavedEnd implements AutoCloseable {
         this.fileName = getFileName(options.setName(), options.index());
         this.day = options.day();
         // An operator deletes the start record to let a FIX shard begin the day again.
-        initialEntry = startRecord.hasStarted() ? readEntry(disk, fileName, day) : NO_ENTRY;
+        initialEntry = startRecord.hasStarted() ? readEntry(disk, fileName, day) : SavedEntry.NONE;
         submittedEnd = initialEntry.end();
         writer = new RecordWriter(this::executeTask, this::syncFile);
     }
@@ -57,7 +61,7 @@ public final class ExternalSavedEnd implements AutoCloseable {
     public static List<SavedEntry> readEntries(Disk disk, DataIdentity identity) {
         return IntStream.range(0, ReplicaOptions.REPLICA_COUNT)
                 .mapToObj(index -> readEntry(disk, getFileName(identity.owner(), index), identity.day()))
-                .filter(entry -> !entry.equals(NO_ENTRY))
+                .filter(entry -> !entry.equals(SavedEntry.NONE))
                 .toList();
     }
 
@@ -78,8 +82,8 @@ public final class ExternalSavedEnd implements AutoCloseable {
             JournalEnd end = index.getEndAt(savedAndSyncedPosition);
             if (end.isAfter(submittedEnd)) {
                 submittedEnd = end;
-                int epochChecksum = index.getFirstChecksum(end.lastEpoch());
-                writer.submitWrite(nowNs, () -> writeFile(end, epochChecksum));
+                SavedEntry entry = SavedEntry.findInJournal(index, savedAndSyncedPosition);
+                writer.submitWrite(nowNs, () -> writeFile(entry));
             }
         }
     }
@@ -95,10 +99,17 @@ public final class ExternalSavedEnd implements AutoCloseable {
     }
 
     private static SavedEntry readEntry(Disk disk, String fileName, ClusterDay day) {
-        long[] values = ValueFile.read(disk, fileName, 5);
+        long[] values = ValueFile.read(disk, fileName, FIRST_ID_INDEX + HistoryIds.MAX_COUNT);
         return values[0] == day.clusterId() && values[1] == day.dayCounter()
-                ? new SavedEntry(new JournalEnd(values[2], values[3]), (int) values[4])
-                : NO_ENTRY;
+                ? new SavedEntry(
+                        values[2],
+                        values[3],
+                        Arrays.stream(values)
+                                .skip(FIRST_ID_INDEX)
+                                .filter(id -> id >= History.MIN_ID)
+                                .boxed()
+                                .toList())
+                : SavedEntry.NONE;
     }
 
     private void executeTask(Runnable task, Runnable onComplete) {
@@ -111,11 +122,15 @@ public final class ExternalSavedEnd implements AutoCloseable {
         });
     }
 
-    private void writeFile(JournalEnd end, int epochChecksum) {
+    private void writeFile(SavedEntry entry) {
+        JournalEnd end = entry.end();
         if (file == null) {
             file = new ValueFile(disk, fileName);
         }
-        file.write(day.clusterId(), day.dayCounter(), end.lastEpoch(), end.position(), epochChecksum);
+        file.write(LongStream.concat(
+                        LongStream.of(day.clusterId(), day.dayCounter(), end.lastEpoch(), end.position()),
+                        entry.historyIds().stream().mapToLong(Long::longValue))
+                .toArray());
         writtenEpoch = end.lastEpoch();
     }
 

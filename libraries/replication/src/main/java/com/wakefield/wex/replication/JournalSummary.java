@@ -1,5 +1,6 @@
 package com.wakefield.wex.replication;
 
+import com.wakefield.wex.protocol.history.History;
 import com.wakefield.wex.replication.log.ArchiveLocation;
 import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.replication.log.JournalSyncer;
@@ -9,11 +10,13 @@ import com.wakefield.wex.replication.log.ValueFile;
 import com.wakefield.wex.transport.Disk;
 import java.io.UncheckedIOException;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.LongStream;
+import java.util.regex.Pattern;
 import org.agrona.collections.MutableLong;
 
 /**
@@ -25,7 +28,6 @@ import org.agrona.collections.MutableLong;
  * @param highestEpoch the highest that the replica has seen
  * @param savedPositions those up to which the directory's files show the journal as saved
  * @param hasSavedEndRecord whether one of those positions is recent
- * @param coldStarts newest first
  * @param readError the I/O error at the end of the intact entries
  */
 public record JournalSummary(
@@ -35,11 +37,13 @@ public record JournalSummary(
         long highestEpoch,
         List<Long> savedPositions,
         boolean hasSavedEndRecord,
-        List<ColdStart> coldStarts,
+
         Optional<String> haltCause,
         Optional<String> readError) {
-    public static final JournalSummary EMPTY = new JournalSummary(
-            new JournalIndex(), 0, 0, 0, List.of(), false, List.of(), Optional.empty(), Optional.empty());
+    public static final JournalSummary EMPTY =
+            new JournalSummary(new JournalIndex(), 0, 0, 0, List.of(), false, Optional.empty(), Optional.empty());
+
+    private static final Pattern SHARD_FORK_TEXT = Pattern.compile("from before history ([0-9a-f]{16})");
 
     /** Reads the whole journal, on the calling thread. */
     public static JournalSummary read(Disk disk, LogSizes sizes) {
@@ -47,13 +51,11 @@ public record JournalSummary(
         MutableLong timestampNs = new MutableLong();
         MutableLong firstEntryEnd = new MutableLong();
         JournalIndex index = new JournalIndex();
-        long[] recordedPositions = SavedEndRecord.readPositions(disk);
-        Set<Long> savedPositions =
-                new TreeSet<>(LongStream.of(recordedPositions).boxed().toList());
+        long recordedPosition = SavedEndRecord.readPosition(disk);
+        Set<Long> savedPositions = new TreeSet<>(List.of(recordedPosition));
         SnapshotStore.readHeaders(disk)
                 .forEach(header -> savedPositions.add(header.journalIndex().getEndPosition()));
-        List<ColdStart> coldStarts = ColdStart.readAll(disk);
-        coldStarts.forEach(start -> savedPositions.add(start.savedPosition()));
+
         long reachedPosition = JournalSyncer.readSyncedEnd(disk).position();
         Optional<String> readError = Optional.empty();
         try {
@@ -62,7 +64,8 @@ public record JournalSummary(
                             firstEntryEnd.set(entry.getEndPosition());
                         }
                         index.add(entry);
-                        if (entry.getPayloadLength() > 0) {
+                        History.findInput(entry).ifPresent(input -> savedPositions.add(input.savedPosition()));
+                        if (entry.getPayloadLength() > 0 && History.find(entry).isEmpty()) {
                             timestampNs.set(entry.getTimestampNs());
                             // A primary takes inputs only once its first entry is saved.
                             savedPositions.add(firstEntryEnd.get());
@@ -78,8 +81,7 @@ public record JournalSummary(
                 Math.max(index.getEndPosition(), Math.max(reachedPosition, Collections.max(savedPositions))),
                 Math.max(index.getEnd().lastEpoch(), ValueFile.read(disk, ReplicaState.FILE_NAME, 1)[0]),
                 List.copyOf(savedPositions),
-                recordedPositions[0] > 0,
-                coldStarts,
+                recordedPosition > 0,
                 HaltMarker.readCause(disk),
                 readError);
     }
@@ -93,9 +95,19 @@ public record JournalSummary(
         return haltCause.flatMap(SavedEntry::findInText);
     }
 
-    /** Returns the report for whose loss the replica has halted, if its timestamp is known. */
-    public Optional<LostReport> findLostReport() {
-        return haltCause.flatMap(LostReport::findInText);
+    /**
+     * Returns the history at whose start a report was lost that a FIX shard has, if the replica has halted for that.
+     */
+    public OptionalLong findShardForkId() {
+        return haltCause.stream()
+                .flatMap(cause -> SHARD_FORK_TEXT.matcher(cause).results())
+                .mapToLong(match -> HexFormat.fromHexDigitsToLong(match.group(1)))
+                .findFirst();
+    }
+
+    /** Returns the part of a halt's cause that {@link #findShardForkId} reads. */
+    public static String describeShardFork(long historyId) {
+        return "its FIX shard has it from before history " + History.formatId(historyId);
     }
 
     public long getLastEpoch() {

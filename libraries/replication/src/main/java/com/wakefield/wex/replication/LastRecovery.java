@@ -1,6 +1,7 @@
 package com.wakefield.wex.replication;
 
 import com.wakefield.wex.protocol.Recoveries;
+import com.wakefield.wex.protocol.history.History;
 import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.replication.log.JournalIndex;
 import java.util.ArrayList;
@@ -31,7 +32,7 @@ public record LastRecovery(int number, List<SavedEntry> keptEntries) {
             if (entries.size() == MAX_EPOCH_COUNT) {
                 entries.remove(MAX_EPOCH_COUNT - 1);
             }
-            entries.add(new SavedEntry(end, index.getFirstChecksum(end.lastEpoch())));
+            entries.add(SavedEntry.findInJournal(index, end.position()));
         }
         return new LastRecovery(number, entries);
     }
@@ -40,7 +41,9 @@ public record LastRecovery(int number, List<SavedEntry> keptEntries) {
     static LastRecovery decodeEntries(int number, long[] values, int startIndex) {
         List<SavedEntry> entries = new ArrayList<>();
         for (int index = startIndex; index < values.length && values[index] > 0; index += VALUES_PER_EPOCH) {
-            entries.add(new SavedEntry(new JournalEnd(values[index], values[index + 1]), (int) values[index + 2]));
+            long historyId = values[index + 2];
+            entries.add(new SavedEntry(
+                    values[index], values[index + 1], historyId < History.MIN_ID ? List.of() : List.of(historyId)));
         }
         return new LastRecovery(number, entries);
     }
@@ -56,7 +59,7 @@ public record LastRecovery(int number, List<SavedEntry> keptEntries) {
     LongStream encodeEntries() {
         return keptEntries.stream()
                 .flatMapToLong(entry ->
-                        LongStream.of(entry.end().lastEpoch(), entry.end().position(), entry.epochChecksum()));
+                        LongStream.of(entry.end().lastEpoch(), entry.end().position(), entry.getHistoryId()));
     }
 
     /** Returns the end of the entries of {@code index} that this recovery is known to have kept. */

@@ -8,6 +8,7 @@ import com.wakefield.wex.protocol.codec.PeerStatusDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.transport.Connection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Another replica of the set: the connection to its current process, and the last status received on it. */
@@ -31,7 +32,7 @@ final class Peer {
             long recordedSavedPosition,
             boolean journalLost,
             boolean journalOutdated,
-            int lastEpochChecksum) {}
+            List<Long> historyIds) {}
 
     private final int index;
     private final ReplicaOptions options;
@@ -169,7 +170,7 @@ final class Peer {
                 message.recordedSavedPosition(),
                 Booleans.decode(message.journalLost()),
                 Booleans.decode(message.journalOutdated()),
-                message.lastEpochChecksum());
+                List.of(message.historyIds(0), message.historyIds(1), message.historyIds(2)));
     }
 
     @Override

@@ -10,6 +10,7 @@ import com.wakefield.wex.protocol.codec.FollowRequestDecoder;
 import com.wakefield.wex.protocol.codec.FollowResponseEncoder;
 import com.wakefield.wex.protocol.codec.FollowResult;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.protocol.history.History;
 import com.wakefield.wex.replication.log.Journal;
 import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.replication.log.LogCursor;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,13 +63,20 @@ final class PrimaryRole {
         this.entryClock = new EntryClock(loop);
     }
 
-    /** Starts the current epoch with an empty entry. Entries of older epochs count as saved once that one does. */
-    void start() {
+    /**
+     * Starts the current epoch with an entry that is empty, or starts the history {@code historyId}. Entries of older
+     * epochs count as saved once that one does.
+     */
+    void start(long historyId) {
         state.setRole(ReplicaRole.PRIMARY);
         Arrays.fill(acknowledgedPositions, 0);
         timedPosition = 0;
         electionNs = loop.getNowNs();
         firstEntrySaved = false;
+        if (historyId != History.NO_ID) {
+            DirectBuffer input = History.encodeInput(historyId, storage.getKnownSavedPosition());
+            journal.appendInput(input, 0, input.capacity());
+        }
         sealEntry();
     }
 

@@ -1,15 +1,14 @@
 package com.wakefield.wex.replication;
 
 import com.wakefield.wex.protocol.Recoveries;
-import com.wakefield.wex.replication.log.JournalEnd;
+import com.wakefield.wex.protocol.history.History;
+import com.wakefield.wex.protocol.history.HistoryChain;
 import com.wakefield.wex.replication.log.JournalIndex;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -38,10 +37,15 @@ public record RecoveryEvidence(
     }
 
     /**
-     * Like {@link #findSavedPosition(JournalSummary)}, but includes what a set saved after it had lost seen entries.
+     * Returns the end of the entries that only an operator can decide to keep: those that the lost replicas may have
+     * saved, or else those that the set saved after a fork. A FIX shard beyond the fork rules out the latter, since its
+     * members would get an ExecID twice.
      */
-    public long findSavedPositionAfterFork(JournalSummary journal) {
-        return findSavedPosition(journal, true);
+    public long findTailEndPosition(JournalSummary journal) {
+        if (listShardForks(journal).findAny().isPresent()) {
+            return findSavedPosition(journal);
+        }
+        return showsLaterEpoch(journal) ? findSavedPosition(journal, true) : findValidPosition(journal);
     }
 
     private long findSavedPosition(JournalSummary journal, boolean includesFork) {
@@ -49,35 +53,21 @@ public record RecoveryEvidence(
         long intactPosition = journal.getIntactPosition();
         List<Long> positions = new ArrayList<>(journal.savedPositions());
         positions.add(findSecondCopyPosition(journal));
-        listColdStarts(journal).forEach(start -> positions.add(start.savedPosition()));
+
         // Without a record, up to the whole epoch would be given up, although nothing suggests a later primary.
         if (!journal.hasSavedEndRecord() && !showsLaterEpoch(journal)) {
             positions.add(intactPosition);
         }
-        // Entries after this position were written by a primary that lacked saved ones, and so prove nothing.
-        long forkPosition = intactPosition;
-        for (SavedEntry entry : listSavedEntries().toList()) {
-            if (entry.getRecoveryNumber() < Recoveries.getRecoveryNumber(journal.getLastEpoch())) {
-                continue;
-            }
-            long epoch = entry.end().lastEpoch();
-            boolean hasEpoch = entry.hasEpochIn(index);
-            long commonPosition =
-                    index.getEndOfEpoch(hasEpoch ? epoch : epoch - 1).position();
-            if (hasEpoch) {
-                positions.add(Math.min(commonPosition, entry.end().position()));
-            }
-            if (!hasEpoch || commonPosition < entry.end().position()) {
-                forkPosition = Math.min(forkPosition, commonPosition);
-            }
-        }
-        List<ColdStart> forks = listPossibleForks(journal);
-        if (!forks.isEmpty()) {
-            forkPosition = Math.min(
-                    forkPosition, index.getEndOfEpoch(forks.get(0).epoch() - 1).position());
-        }
-        forkPosition = Math.min(forkPosition, findForkAfterLostReport(journal).orElse(intactPosition));
-        long limitPosition = includesFork ? intactPosition : forkPosition;
+        listCurrentEntries(journal)
+                .filter(entry -> entry.hasEpochIn(index))
+                .forEach(entry -> positions.add(Math.min(
+                        index.getEndOfEpoch(entry.end().lastEpoch()).position(),
+                        entry.end().position())));
+        // Entries after a fork were written by a primary that lacked saved ones, and so prove nothing.
+        long limitPosition = findFork(journal)
+                .filter(fork -> !includesFork)
+                .map(History::startPosition)
+                .orElse(intactPosition);
         long validPosition = findValidPosition(journal);
         return positions.stream()
                 .mapToLong(position -> Math.min(position, validPosition))
@@ -86,61 +76,13 @@ public record RecoveryEvidence(
                 .orElse(0);
     }
 
-    /**
-     * Returns the cold starts at which {@code journal} may have lost the whole epoch of a saved entry, newest first.
-     * The set may have used the numbers of the lost epochs again, so that epoch's number is only an upper bound.
-     */
-    public List<ColdStart> listPossibleForks(JournalSummary journal) {
-        // A journal that has missed the halt has the same fork if it has continued after that cold start.
-        return Stream.concat(Stream.of(journal), journals.stream())
-                .flatMap(other -> Stream.of(listOwnForks(other))
-                        .filter(forks -> !forks.isEmpty() && hasColdStart(journal, other, forks.get(0))))
-                .findFirst()
-                .orElse(List.of());
-    }
-
-    /** Returns the cold starts of {@code journal}, newest first. Only its peers have those before a rebuild. */
-    public List<ColdStart> listColdStarts(JournalSummary journal) {
-        Map<Long, ColdStart> startsByEpoch = new TreeMap<>(Comparator.reverseOrder());
-        Stream.concat(Stream.of(journal), journals.stream())
-                .flatMap(other -> other.coldStarts().stream().filter(start -> hasColdStart(journal, other, start)))
-                .forEach(start -> startsByEpoch.merge(
-                        start.epoch(), start, BinaryOperator.maxBy(Comparator.comparing(ColdStart::savedPosition))));
-        return List.copyOf(startsByEpoch.values());
-    }
-
-    /** Returns whether {@code journal} is {@code other}, or has the entry that follows {@code start} in it. */
-    private static boolean hasColdStart(JournalSummary journal, JournalSummary other, ColdStart start) {
-        JournalIndex index = other.intactEntries();
-        JournalEnd end = index.getEndAt(index.getEndOfEpoch(start.epoch() - 1).position() + 1);
-        return journal.equals(other)
-                || (end.lastEpoch() >= start.epoch()
-                        && new SavedEntry(end, index.getFirstChecksum(end.lastEpoch()))
-                                .hasEpochIn(journal.intactEntries()));
-    }
-
-    private List<ColdStart> listOwnForks(JournalSummary journal) {
-        JournalIndex index = journal.intactEntries();
-        long savedEpoch = index.getEndAt(Math.min(
-                        journal.getIntactPosition(),
-                        journal.savedPositions().stream()
-                                .max(Comparator.naturalOrder())
-                                .orElse(0L)))
-                .lastEpoch();
-        // Without its own halt or a saved epoch that is at least as high, the journal may only be lagging.
-        return Stream.concat(
-                        journal.findLostEntry().stream(),
-                        listSavedEntries()
-                                .filter(entry -> entry.end().position() > 0
-                                        && entry.end().lastEpoch() <= savedEpoch))
-                .filter(entry -> entry.getRecoveryNumber() == Recoveries.getRecoveryNumber(journal.getLastEpoch())
-                        && !entry.hasEpochIn(index))
-                .map(entry -> index.getEndOfEpoch(entry.end().lastEpoch() - 1).position())
-                .min(Comparator.naturalOrder())
-                .map(maxPosition -> listColdStarts(journal).stream()
-                        .filter(start -> index.getEndOfEpoch(start.epoch() - 1).position() <= maxPosition)
-                        .toList())
-                .orElse(List.of());
+    /** Returns the first history that {@code journal} has started without an entry or a report that was saved. */
+    public Optional<History> findFork(JournalSummary journal) {
+        HistoryChain chain = journal.intactEntries().getHistoryChain();
+        Stream<History> entryForks = listCurrentEntries(journal)
+                .filter(entry -> entry.end().position() > 0 && !entry.isInJournal(journal.intactEntries()))
+                .flatMap(entry -> chain.findFork(entry.historyIds()).stream());
+        return Stream.concat(entryForks, listShardForks(journal)).min(Comparator.comparing(History::startPosition));
     }
 
     /** Returns the end of the intact entries of {@code journal} that no later recovery may have declared void. */
@@ -163,29 +105,20 @@ public record RecoveryEvidence(
     /** Returns whether another primary is known to have followed, or replaced, the last one of {@code journal}. */
     public boolean showsLaterEpoch(JournalSummary journal) {
         return getHighestEpoch() > journal.getLastEpoch()
-                || findForkAfterLostReport(journal).isPresent()
-                || listSavedEntries()
-                        .anyMatch(entry -> entry.getRecoveryNumber()
-                                        == Recoveries.getRecoveryNumber(journal.getLastEpoch())
-                                && (!entry.hasEpochIn(journal.intactEntries())
-                                        || (entry.end().lastEpoch() < journal.getLastEpoch()
-                                                && !journal.intactEntries().contains(entry.end()))));
+                || findFork(journal).isPresent()
+                || listCurrentEntries(journal).anyMatch(entry -> !entry.hasEpochIn(journal.intactEntries()));
     }
 
-    /** Returns the end of the entries before the first cold start that has followed a lost report. */
-    private OptionalLong findForkAfterLostReport(JournalSummary journal) {
-        long lostReportNs = journals.stream()
-                .flatMap(halted -> halted.findLostReport().stream())
-                .filter(report -> Recoveries.getRecoveryNumber(report.reportSequence())
-                        >= Recoveries.getRecoveryNumber(journal.getLastEpoch()))
-                .mapToLong(LostReport::timestampNs)
-                .min()
-                .orElse(Long.MAX_VALUE);
-        return listColdStarts(journal).stream()
-                .filter(start -> start.timeNs() > lostReportNs)
-                .mapToLong(start ->
-                        journal.intactEntries().getEndOfEpoch(start.epoch() - 1).position())
-                .min();
+    private Stream<History> listShardForks(JournalSummary journal) {
+        return journal.intactEntries().getHistoryChain().histories().stream()
+                .filter(history -> journals.stream()
+                        .anyMatch(halted -> halted.findShardForkId().equals(OptionalLong.of(history.id()))));
+    }
+
+    /** Returns the saved entries that no recovery in {@code journal} has given up. */
+    private Stream<SavedEntry> listCurrentEntries(JournalSummary journal) {
+        return listSavedEntries()
+                .filter(entry -> entry.getRecoveryNumber() >= Recoveries.getRecoveryNumber(journal.getLastEpoch()));
     }
 
     private Stream<SavedEntry> listSavedEntries() {

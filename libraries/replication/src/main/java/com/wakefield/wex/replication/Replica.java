@@ -3,7 +3,10 @@ package com.wakefield.wex.replication;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.protocol.codec.ReplicaStatusEncoder;
 import com.wakefield.wex.protocol.codec.SnapshotRequestDecoder;
+import com.wakefield.wex.protocol.history.HistoryChain;
+import com.wakefield.wex.protocol.history.HistoryIds;
 import com.wakefield.wex.replication.follower.FollowerServer;
 import com.wakefield.wex.replication.log.CachedLog;
 import com.wakefield.wex.replication.log.JournalEnd;
@@ -16,6 +19,7 @@ import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.agrona.CloseHelper;
@@ -43,6 +47,8 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
     private final FollowerServer followerServer;
     private ReplicaRole servingRole = ReplicaRole.RECOVERING;
     private long servingEpoch;
+    private long observedAppliedEpoch;
+    private List<Long> appliedHistoryIds = List.of();
     private long staleAfterNs;
 
     /** Opens the data on {@code disk} and starts to connect to the other replicas. */
@@ -76,6 +82,11 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
     /** Returns the highest epoch that this replica has adopted. */
     public long getEpoch() {
         return state.getEpoch();
+    }
+
+    /** Returns the histories of the journal. The newest may be unsaved. */
+    public HistoryChain getHistoryChain() {
+        return storage.getHistoryChain();
     }
 
     /** Returns the role in the replica protocol. */
@@ -118,6 +129,15 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
     /** Returns the epoch that {@link #getServingRole} belongs to. */
     public long getServingEpoch() {
         return servingEpoch;
+    }
+
+    /** Appends the serving role and epoch for a consumer, with the histories of the applied entries. */
+    public ReplicaStatusEncoder appendStatus(Connection connection) {
+        DirectBuffer ids = HistoryIds.encodePayload(appliedHistoryIds);
+        return connection
+                .append(new ReplicaStatusEncoder(), ids, 0, ids.capacity())
+                .epoch(servingEpoch)
+                .role(servingRole);
     }
 
     /** Returns whether inputs for the primary of {@code epoch} may be appended now. */
@@ -241,18 +261,21 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
         }
     }
 
-    /** Returns the checksum of the first entry of {@code epoch}, which tells it from another epoch of that number. */
-    public int getEpochChecksum(long epoch) {
-        return storage.getJournal().getIndex().getFirstChecksum(epoch);
+    /** Halts the set if its current or next primary lacks {@code entry}, which a running consumer has seen as saved. */
+    public void verifySeenEntry(SavedEntry entry) {
+        protocol.getRollbackDetector().addSeenEntry(entry, false);
     }
 
     /**
-     * Halts the set if its current or next primary lacks an entry that a consumer has seen as saved.
-     *
-     * @param epochChecksum the {@link #getEpochChecksum} of that entry's epoch, or 0 if it is unknown
+     * Like {@link #verifySeenEntry}, for an entry from a file, which may have been written in a copy of the cluster.
      */
-    public void verifySeenEntry(JournalEnd seenEnd, int epochChecksum) {
-        protocol.getRollbackDetector().addSeenEntry(seenEnd, epochChecksum);
+    public void verifyStoredEntry(SavedEntry entry) {
+        protocol.getRollbackDetector().addSeenEntry(entry, true);
+    }
+
+    /** Returns why this replica, whose journal is the most advanced, keeps refusing to start a cold election. */
+    public Optional<String> findElectionRefusal() {
+        return protocol.getColdElectionGuard().findLastingRefusal();
     }
 
     /**
@@ -375,7 +398,7 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
     }
 
     private int setServingRole(ReplicaRole role) {
-        if (role == servingRole && servingEpoch == state.getEpoch()) {
+        if (!updateAppliedHistories() && role == servingRole && servingEpoch == state.getEpoch()) {
             return 0;
         }
         servingRole = role;
@@ -383,6 +406,17 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
         listener.onServingRoleChange();
         followerServer.onServingRoleChange();
         return 1;
+    }
+
+    /** Returns whether they have changed. A serving primary has applied its own epoch, so its histories never do. */
+    private boolean updateAppliedHistories() {
+        if (observedAppliedEpoch == getAppliedEpoch()) {
+            return false;
+        }
+        List<Long> previousIds = appliedHistoryIds;
+        observedAppliedEpoch = getAppliedEpoch();
+        appliedHistoryIds = HistoryIds.retainNewest(getHistoryChain().listIds(observedAppliedEpoch));
+        return !appliedHistoryIds.equals(previousIds);
     }
 
     private void stopServing() {

@@ -4,7 +4,10 @@ import com.wakefield.wex.protocol.codec.AppendAckDecoder;
 
 /** The node around a {@link Replica}. All calls are on the event loop. */
 public interface ReplicaListener {
-    /** The serving role or the epoch has changed. The state machine is replaced only while the role is RECOVERING. */
+    /**
+     * The serving role, the epoch or the applied history has changed. The state machine is replaced only while the role
+     * is RECOVERING.
+     */
     void onServingRoleChange();
 
     /** Returns whether a result of any entry after {@code position} has left this process. */

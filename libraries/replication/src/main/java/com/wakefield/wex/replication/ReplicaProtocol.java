@@ -21,6 +21,7 @@ import com.wakefield.wex.protocol.codec.RepairResponseDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.SnapshotChunkDecoder;
 import com.wakefield.wex.protocol.codec.SnapshotRequestDecoder;
+import com.wakefield.wex.protocol.codec.UnconfirmedEntryDecoder;
 import com.wakefield.wex.protocol.codec.VoteRequestDecoder;
 import com.wakefield.wex.protocol.codec.VoteResponseDecoder;
 import com.wakefield.wex.replication.log.JournalEnd;
@@ -40,6 +41,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
     private final PrimaryRole primaryRole;
     private final BackupRole backupRole;
     private final Election election;
+    private final ColdElectionGuard coldElectionGuard;
     private final Handover handover;
     private final CleanRestart cleanRestart;
     private final SnapshotTransfer<?> snapshotTransfer;
@@ -77,7 +79,8 @@ final class ReplicaProtocol implements PeerSet.Handler {
                 new TruncationGuard(disk, options.logSizes(), storage),
                 this::halt);
         rollbackDetector = new RollbackDetector(disk, state, storage, this::halt);
-        election = new Election(loop, options.index(), state, peerSet, storage, primaryRole, rollbackDetector);
+        coldElectionGuard = new ColdElectionGuard(loop, state, peerSet, storage, rollbackDetector);
+        election = new Election(loop, options.index(), state, peerSet, storage, primaryRole, coldElectionGuard);
         handover = new Handover(state, primaryRole, election, storage);
         cleanRestart = new CleanRestart(options.index(), state, peerSet, storage);
         logMaintainer = new LogMaintainer(loop, storage, peerSet.getPeers(), this::getSavedPosition);
@@ -98,6 +101,10 @@ final class ReplicaProtocol implements PeerSet.Handler {
 
     RollbackDetector getRollbackDetector() {
         return rollbackDetector;
+    }
+
+    ColdElectionGuard getColdElectionGuard() {
+        return coldElectionGuard;
     }
 
     void sendSnapshotChunk(Connection connection, SnapshotRequestDecoder request) {
@@ -206,12 +213,13 @@ final class ReplicaProtocol implements PeerSet.Handler {
                 .recordedSavedPosition(storage.getRecordedSavedPosition())
                 .journalLost(Booleans.encode(state.hasLostJournal()))
                 .journalOutdated(Booleans.encode(state.hasOutdatedJournal()))
-                .lastEpochChecksum(storage.getJournal().getIndex().getFirstChecksum(end.lastEpoch()))
+                .putHistoryIds(
+                        storage.getHistoryChain().getLastId(), state.getVotedHistoryId(), state.getParentHistoryId())
                 .priority(computeAnnouncedPriority())
                 .sentNs(loop.getNowNs())
                 .echoedNs(echoedNs)
                 .putGenerations(state.getGeneration(0), state.getGeneration(1), state.getGeneration(2));
-        rollbackDetector.fillStatus(statusEncoder);
+        rollbackDetector.sendUnconfirmedEntry(connection);
         if (draining) {
             connection.append(new DrainNoticeEncoder());
         }
@@ -252,6 +260,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
                 election.onVoteResponse(peer, frame.decode(new VoteResponseDecoder()));
             case HandoverVoteDecoder.TEMPLATE_ID ->
                 election.onHandoverVote(peer, frame.decode(new HandoverVoteDecoder()));
+            case UnconfirmedEntryDecoder.TEMPLATE_ID -> rollbackDetector.onUnconfirmedEntry(frame);
             case DrainNoticeDecoder.TEMPLATE_ID -> peer.onDrainNotice();
             case FinalStateDecoder.TEMPLATE_ID ->
                 cleanRestart.onFinalState(peer, frame.decode(new FinalStateDecoder()));
@@ -290,7 +299,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
             state.recordKnownCopy(peer.getIndex());
         }
         divergenceDetector.onStatus(peer, status);
-        rollbackDetector.onStatus(status);
+
         cleanRestart.returnFinalState(peer);
     }
 

@@ -3,6 +3,7 @@ package com.wakefield.wex.replication;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.protocol.history.History;
 import com.wakefield.wex.replication.log.ValueFile;
 import com.wakefield.wex.transport.Clock;
 import com.wakefield.wex.transport.DirectoryIds;
@@ -17,10 +18,8 @@ import java.util.List;
 final class ReplicaState implements AutoCloseable {
     static final String FILE_NAME = "epoch";
 
-    private static final long UNKNOWN_DIRECTORY_ID = -1;
-
     private final ReplicaOptions options;
-    private final Disk disk;
+
     private final Worker worker;
     private final Clock clock;
     private final List<Runnable> storeListeners = new ArrayList<>();
@@ -31,6 +30,8 @@ final class ReplicaState implements AutoCloseable {
     private long recoveredDirectoryId;
     private long knownCopyBits;
     private long externalEpoch;
+    private long votedHistoryId;
+    private long parentHistoryId;
     private long epoch;
     private long fileEpoch;
     private long storeDurationNs;
@@ -47,11 +48,11 @@ final class ReplicaState implements AutoCloseable {
 
     ReplicaState(EventLoop loop, Disk disk, ReplicaOptions options, Storage<?> storage, Runnable onEpochChange) {
         this.options = options;
-        this.disk = disk;
+
         this.worker = loop.createWorker("epoch-writer");
         this.clock = loop.getClock();
         this.onEpochChange = onEpochChange;
-        long[] stored = ValueFile.read(disk, FILE_NAME, 5 + generations.length);
+        long[] stored = ValueFile.read(disk, FILE_NAME, 7 + generations.length);
         epoch = Math.max(stored[0], storage.getJournalEnd().lastEpoch());
         // In a directory that has survived, an empty journal is unsynced, unreadable or damaged. The last two can be
         // undone without a recovery, and synced-end shows them.
@@ -72,11 +73,8 @@ final class ReplicaState implements AutoCloseable {
         long recordedEpoch =
                 storage.getExternalSavedEnd().getInitialEntry().end().lastEpoch();
         externalEpoch = Math.min(stored[4 + generations.length], recordedEpoch);
-        // An earlier release stored no ID. A block-level clone keeps the ID, but has run with another external record.
-        if ((isNewDirectory && stored[0] > 0)
-                || (recordedEpoch > 0 && stored[4 + generations.length] > recordedEpoch)) {
-            recoveredDirectoryId = UNKNOWN_DIRECTORY_ID;
-        }
+        votedHistoryId = stored[5 + generations.length];
+        parentHistoryId = stored[6 + generations.length];
         knownCopyBits = stored[3 + generations.length];
         Arrays.setAll(
                 generations,
@@ -135,7 +133,7 @@ final class ReplicaState implements AutoCloseable {
     /**
      * Returns whether the files may have been written in another directory, and this replica has not recovered since.
      */
-    boolean hasCopiedData() {
+    private boolean hasCopiedData() {
         return recoveredDirectoryId != directoryId;
     }
 
@@ -196,10 +194,23 @@ final class ReplicaState implements AutoCloseable {
         }
     }
 
-    /** Call this before adopting {@code newEpoch} in a cold election, so that the vote waits for this record too. */
-    void recordColdStart(long newEpoch, long recordedSavedPosition) {
-        ColdStart start = new ColdStart(newEpoch, recordedSavedPosition, clock.getWallClockNs());
-        worker.execute(() -> start.store(disk));
+    /** Returns the ID of the last {@link History} that this replica has voted for. */
+    long getVotedHistoryId() {
+        return votedHistoryId;
+    }
+
+    /** Returns the ID of the history that {@link #getVotedHistoryId} was to follow. */
+    long getParentHistoryId() {
+        return parentHistoryId;
+    }
+
+    /** Adopts {@code newEpoch} as a vote for a new history. {@link #isStored} then waits for a sync in any mode. */
+    void voteForHistory(long newEpoch, long historyId, long parentId) {
+        votedHistoryId = historyId;
+        parentHistoryId = parentId;
+        fileEpoch = Math.max(fileEpoch, newEpoch);
+        store(true);
+        adoptEpoch(newEpoch);
     }
 
     /** Starts to raise the epoch in the file. Doing so before {@link #adoptEpoch} takes the sync out of a handover. */
@@ -272,7 +283,9 @@ final class ReplicaState implements AutoCloseable {
             journalLost ? 1 : 0,
             recoveredDirectoryId,
             knownCopyBits,
-            externalEpoch
+            externalEpoch,
+            votedHistoryId,
+            parentHistoryId
         };
     }
 
@@ -283,18 +296,22 @@ final class ReplicaState implements AutoCloseable {
     }
 
     private void store() {
+        store(options.syncBeforeAck());
+    }
+
+    private void store(boolean waitsForSync) {
         long[] values = getFileValues();
         long startNs = clock.getMonotonicNs();
         pendingStoreCount++;
         worker.execute(
                 () -> {
                     file.write(values);
-                    if (options.syncBeforeAck()) {
+                    if (waitsForSync) {
                         file.sync();
                     }
                 },
                 () -> onStored(startNs));
-        if (!options.syncBeforeAck()) {
+        if (!waitsForSync) {
             worker.execute(file::sync);
         }
     }

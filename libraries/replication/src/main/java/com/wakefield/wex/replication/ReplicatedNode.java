@@ -2,6 +2,7 @@ package com.wakefield.wex.replication;
 
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.transport.Node;
+import java.util.Optional;
 
 /** A node whose role, readiness and maintenance are those of its {@link Replica}. */
 public interface ReplicatedNode extends Node {
@@ -20,6 +21,11 @@ public interface ReplicatedNode extends Node {
     default boolean isReady() {
         return getReplica().getServingRole() != ReplicaRole.RECOVERING
                 && getReplica().hasCompleteHistory();
+    }
+
+    @Override
+    default Optional<String> findError() {
+        return getReplica().findElectionRefusal();
     }
 
     @Override

@@ -1,15 +1,19 @@
 package com.wakefield.wex.replication;
 
+import com.wakefield.wex.protocol.Booleans;
+import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Recoveries;
-import com.wakefield.wex.protocol.codec.PeerStatusDecoder;
-import com.wakefield.wex.protocol.codec.PeerStatusEncoder;
+import com.wakefield.wex.protocol.codec.UnconfirmedEntryDecoder;
+import com.wakefield.wex.protocol.codec.UnconfirmedEntryEncoder;
+import com.wakefield.wex.protocol.history.HistoryIds;
 import com.wakefield.wex.replication.log.JournalEnd;
-import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.replication.log.ValueFile;
+import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.Disk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
 
 /**
  * Halts a set that lacks an entry which a gateway or publisher has seen as saved. Only a primary can tell that, and
@@ -27,18 +31,24 @@ final class RollbackDetector {
     /**
      * An entry that was saved.
      *
-     * @param end with position 0, it shows only that the recovery of its epoch has taken place
+     * @param entry with position 0, it shows only that the recovery of its epoch has taken place
+     * @param isFromFile whether it may have been copied from a copy of the cluster
      * @param arrivalEpoch this replica's epoch when it learned of the entry
      */
-    private record Evidence(JournalEnd end, int epochChecksum, long arrivalEpoch) {
+    private record Evidence(SavedEntry entry, boolean isFromFile, long arrivalEpoch) {
+        JournalEnd end() {
+            return entry.end();
+        }
+
         boolean includes(Evidence other) {
-            return end.lastEpoch() == other.end.lastEpoch()
-                    && epochChecksum == other.epochChecksum
-                    && end.position() >= other.end.position();
+            return end().lastEpoch() == other.end().lastEpoch()
+                    && entry.getHistoryId() == other.entry.getHistoryId()
+                    && end().position() >= other.end().position()
+                    && (!isFromFile || other.isFromFile);
         }
 
         int getRecoveryNumber() {
-            return Recoveries.getRecoveryNumber(end.lastEpoch());
+            return entry.getRecoveryNumber();
         }
     }
 
@@ -49,16 +59,15 @@ final class RollbackDetector {
         int recoveryNumber = Math.max(
                 storage.getStartRecord().getRecoveryNumber(), (int) ValueFile.read(disk, RECOVERY_FILE_NAME, 1)[0]);
         long recoveryEpoch = Recoveries.moveCounter(0, recoveryNumber);
-        addSeenEntry(new JournalEnd(recoveryEpoch, 0), JournalIndex.UNKNOWN_CHECKSUM);
-        SavedEntry recorded = storage.getExternalSavedEnd().getInitialEntry();
+        addSeenEntry(new SavedEntry(recoveryEpoch, 0, List.of()), false);
         if (storage.isOutdated()) {
-            addSeenEntry(recorded.end(), recorded.epochChecksum());
+            addSeenEntry(storage.getExternalSavedEnd().getInitialEntry(), false);
         }
     }
 
-    void addSeenEntry(JournalEnd end, int epochChecksum) {
-        Evidence added = new Evidence(end, epochChecksum, state.getEpoch());
-        if (end.lastEpoch() > 0 && unconfirmed.stream().noneMatch(evidence -> evidence.includes(added))) {
+    void addSeenEntry(SavedEntry entry, boolean isFromFile) {
+        Evidence added = new Evidence(entry, isFromFile, state.getEpoch());
+        if (entry.end().lastEpoch() > 0 && unconfirmed.stream().noneMatch(evidence -> evidence.includes(added))) {
             unconfirmed.removeIf(added::includes);
             unconfirmed.add(added);
             checkSeenEntries();
@@ -75,20 +84,22 @@ final class RollbackDetector {
                 .orElse(0);
     }
 
-    void onStatus(PeerStatusDecoder status) {
-        if (status.seenEpoch() > 0) {
-            addSeenEntry(new JournalEnd(status.seenEpoch(), status.seenPosition()), status.seenEpochChecksum());
-        }
+    void onUnconfirmedEntry(Frame frame) {
+        UnconfirmedEntryDecoder message = frame.decode(new UnconfirmedEntryDecoder());
+        addSeenEntry(
+                new SavedEntry(message.epoch(), message.endPosition(), HistoryIds.decodePayload(frame, message)),
+                Booleans.decode(message.fromFile()));
     }
 
-    void fillStatus(PeerStatusEncoder status) {
-        if (unconfirmed.isEmpty()) {
-            status.seenEpoch(0).seenPosition(0).seenEpochChecksum(JournalIndex.UNKNOWN_CHECKSUM);
-        } else {
+    void sendUnconfirmedEntry(Connection connection) {
+        if (!unconfirmed.isEmpty()) {
             Evidence first = unconfirmed.get(0);
-            status.seenEpoch(first.end().lastEpoch())
-                    .seenPosition(first.end().position())
-                    .seenEpochChecksum(first.epochChecksum());
+            DirectBuffer ids = HistoryIds.encodePayload(first.entry().historyIds());
+            connection
+                    .append(new UnconfirmedEntryEncoder(), ids, 0, ids.capacity())
+                    .epoch(first.end().lastEpoch())
+                    .endPosition(first.end().position())
+                    .fromFile(Booleans.encode(first.isFromFile()));
         }
     }
 
@@ -96,6 +107,7 @@ final class RollbackDetector {
     void checkSeenEntries() {
         if (!unconfirmed.isEmpty()) {
             unconfirmed.removeIf(evidence -> isVoid(evidence)
+                    || isFromCopy(evidence)
                     || (isInJournal(evidence) && evidence.end().position() <= state.getSavedPosition()));
             unconfirmed.forEach(this::checkSeenEntry);
         }
@@ -114,8 +126,7 @@ final class RollbackDetector {
             // A deposed primary rightly lacks the entries of later epochs. If they are lost, its successor halts.
             state.adoptEpoch(end.lastEpoch());
         } else if (!mayBeSavedBySuccessor(evidence)) {
-            haltAction.accept(subject + " lacks " + new SavedEntry(end, evidence.epochChecksum())
-                    + "; more than one replica has lost data");
+            haltAction.accept(subject + " lacks " + evidence.entry() + "; more than one replica has lost data");
         }
     }
 
@@ -131,12 +142,22 @@ final class RollbackDetector {
         return evidence.getRecoveryNumber() < getOwnRecoveryNumber();
     }
 
+    /**
+     * A set loses entries only at a cold election. If it has had none since the file's chain left its own, that was
+     * elsewhere.
+     */
+    private boolean isFromCopy(Evidence evidence) {
+        return evidence.isFromFile()
+                && !state.isRecovering()
+                && HistoryIds.isContinuedBy(
+                        storage.getHistoryChain().listIds(Long.MAX_VALUE),
+                        evidence.entry().historyIds());
+    }
+
     private boolean isInJournal(Evidence evidence) {
-        JournalIndex index = storage.getJournal().getIndex();
         return evidence.end().position() == 0
                 ? evidence.getRecoveryNumber() == getOwnRecoveryNumber()
-                : index.contains(evidence.end())
-                        && index.matchesFirstChecksum(evidence.end().lastEpoch(), evidence.epochChecksum());
+                : evidence.entry().isInJournal(storage.getJournal().getIndex());
     }
 
     private int getOwnRecoveryNumber() {

@@ -9,35 +9,29 @@ import com.wakefield.wex.transport.Worker;
 /**
  * A file in the data directory with a position up to which the journal is both saved and synced. It is a lower bound,
  * so no acknowledgement waits for it. An operator's recovery gives up the entries after it, so it follows closely.
- *
- * <p>A second file has the last position that was recorded in an earlier epoch. It still holds if the newest epoch's
- * primary was elected by replicas that had lost data.
  */
 final class SavedEndRecord implements AutoCloseable {
     static final String FILE_NAME = LogVerifier.SAVED_END_FILE_NAME;
 
-    private static final String EARLIER_EPOCH_FILE_NAME = "earlier-saved-end";
-
-    private final Disk disk;
     private final ValueFile file;
-    private final Worker worker;
+
     private final RecordWriter writer;
     private long position;
     private long coldEpoch;
 
     SavedEndRecord(Disk disk, Worker worker) {
-        this.disk = disk;
-        this.position = readPositions(disk)[0];
+
+        this.position = readPosition(disk);
         this.file = new ValueFile(disk, FILE_NAME);
-        this.worker = worker;
+
         this.writer = new RecordWriter(worker::execute, file::sync);
         // This repairs a damaged file.
         file.write(position);
     }
 
-    /** Returns the positions of both files. Each is 0 if it is unknown. */
-    static long[] readPositions(Disk disk) {
-        return new long[] {ValueFile.read(disk, FILE_NAME, 1)[0], ValueFile.read(disk, EARLIER_EPOCH_FILE_NAME, 1)[0]};
+    /** Returns 0 if the position is unknown. */
+    static long readPosition(Disk disk) {
+        return ValueFile.read(disk, FILE_NAME, 1)[0];
     }
 
     long getPosition() {
@@ -58,15 +52,9 @@ final class SavedEndRecord implements AutoCloseable {
 
     void poll(long nowNs, JournalIndex index, long savedAndSyncedPosition) {
         writer.poll(nowNs);
-        if (savedAndSyncedPosition > position && writer.canWrite(nowNs)) {
-            long epoch = index.getEndAt(savedAndSyncedPosition).lastEpoch();
-            if (epoch < coldEpoch) {
-                return;
-            }
-            if (epoch != index.getEndAt(position).lastEpoch()) {
-                long earlierPosition = position;
-                worker.execute(() -> storeEarlierPosition(earlierPosition));
-            }
+        if (savedAndSyncedPosition > position
+                && writer.canWrite(nowNs)
+                && index.getEndAt(savedAndSyncedPosition).lastEpoch() >= coldEpoch) {
             position = savedAndSyncedPosition;
             writer.submitWrite(nowNs, () -> file.write(savedAndSyncedPosition));
         }
@@ -75,12 +63,5 @@ final class SavedEndRecord implements AutoCloseable {
     @Override
     public void close() {
         file.close();
-    }
-
-    private void storeEarlierPosition(long earlierPosition) {
-        try (ValueFile earlierFile = new ValueFile(disk, EARLIER_EPOCH_FILE_NAME)) {
-            earlierFile.write(earlierPosition);
-            earlierFile.sync();
-        }
     }
 }

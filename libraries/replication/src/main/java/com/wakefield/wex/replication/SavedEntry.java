@@ -1,21 +1,43 @@
 package com.wakefield.wex.replication;
 
+import static java.util.stream.Collectors.joining;
+
 import com.wakefield.wex.protocol.Recoveries;
+import com.wakefield.wex.protocol.history.History;
+import com.wakefield.wex.protocol.history.HistoryIds;
 import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.replication.log.JournalIndex;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
  * A journal entry that a consumer has seen as saved.
  *
- * @param epochChecksum of the first entry of its epoch, or {@link JournalIndex#UNKNOWN_CHECKSUM}
+ * @param historyIds of the histories up to that entry; the last is its own
  */
-public record SavedEntry(JournalEnd end, int epochChecksum) {
-    public static final SavedEntry NONE = new SavedEntry(JournalEnd.EMPTY, JournalIndex.UNKNOWN_CHECKSUM);
+public record SavedEntry(JournalEnd end, List<Long> historyIds) {
+    public static final SavedEntry NONE = new SavedEntry(JournalEnd.EMPTY, List.of());
 
     private static final Pattern TEXT =
-            Pattern.compile("saved entry of epoch (\\d+) that ends at position (\\d+)(?: \\(epoch checksum (-?\\d+))?");
+            Pattern.compile("saved entry of epoch (\\d+) that ends at position (\\d+)(?: \\(histories ([0-9a-f ]*))?");
+    private static final Pattern ID_TEXT = Pattern.compile("[0-9a-f]{16}");
+
+    public SavedEntry {
+        historyIds = HistoryIds.retainNewest(historyIds);
+    }
+
+    public SavedEntry(long epoch, long endPosition, List<Long> historyIds) {
+        this(new JournalEnd(epoch, endPosition), historyIds);
+    }
+
+    /** Returns the entry of {@code index} that ends at {@code endPosition}. */
+    public static SavedEntry findInJournal(JournalIndex index, long endPosition) {
+        JournalEnd end = index.getEndAt(endPosition);
+        return new SavedEntry(end, index.getHistoryChain().listIds(end.lastEpoch()));
+    }
 
     /** Returns the entry that {@code text}, such as the cause of a halt, names in the form of {@link #toString}. */
     static Optional<SavedEntry> findInText(String text) {
@@ -23,14 +45,26 @@ public record SavedEntry(JournalEnd end, int epochChecksum) {
                 .results()
                 .findFirst()
                 .map(match -> new SavedEntry(
-                        new JournalEnd(Long.parseLong(match.group(1)), Long.parseLong(match.group(2))),
-                        match.group(3) == null ? JournalIndex.UNKNOWN_CHECKSUM : Integer.parseInt(match.group(3))));
+                        Long.parseLong(match.group(1)),
+                        Long.parseLong(match.group(2)),
+                        ID_TEXT.matcher(Objects.toString(match.group(3), ""))
+                                .results()
+                                .map(id -> HexFormat.fromHexDigitsToLong(id.group()))
+                                .toList()));
     }
 
-    /** Returns whether {@code index} has this entry's epoch, and not only another of the same number. */
+    long getHistoryId() {
+        return historyIds.isEmpty() ? History.NO_ID : historyIds.get(historyIds.size() - 1);
+    }
+
+    /** Returns whether {@code index} has this entry's epoch, and not only one of that number in another history. */
     boolean hasEpochIn(JournalIndex index) {
         return index.contains(new JournalEnd(end.lastEpoch(), 0))
-                && index.matchesFirstChecksum(end.lastEpoch(), epochChecksum);
+                && index.getHistoryChain().getIdAt(end.lastEpoch()) == getHistoryId();
+    }
+
+    boolean isInJournal(JournalIndex index) {
+        return index.contains(end) && hasEpochIn(index);
     }
 
     public int getRecoveryNumber() {
@@ -40,6 +74,6 @@ public record SavedEntry(JournalEnd end, int epochChecksum) {
     @Override
     public String toString() {
         return "the saved entry of epoch " + end.lastEpoch() + " that ends at position " + end.position()
-                + " (epoch checksum " + epochChecksum + ")";
+                + " (histories " + historyIds.stream().map(History::formatId).collect(joining(" ")) + ")";
     }
 }

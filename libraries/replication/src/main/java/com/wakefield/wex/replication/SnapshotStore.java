@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SnapshotStore<S extends StateMachine> {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotStore.class);
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
     private static final int VERSION_WITHOUT_IDENTITY = 1;
     private static final String FILE_PREFIX = "snapshot-";
     private static final Pattern FILE_NAME = Pattern.compile(FILE_PREFIX + "[0-9a-f]{16}\\.bin");
@@ -136,12 +136,14 @@ public final class SnapshotStore<S extends StateMachine> {
         int version = input.readInt();
         FormatVersions.check(name, version, VERSION_WITHOUT_IDENTITY, FORMAT_VERSION);
         if (version == VERSION_WITHOUT_IDENTITY) {
-            return new Header(Optional.empty(), JournalIndex.readFrom(input, false), input.readLong());
+            return new Header(Optional.empty(), JournalIndex.readFrom(input, false, false), input.readLong());
         }
         byte[] identity = new byte[DataIdentity.ENCODED_LENGTH];
         input.readFully(identity);
         return new Header(
-                Optional.of(DataIdentity.decode(identity, 0)), JournalIndex.readFrom(input, true), input.readLong());
+                Optional.of(DataIdentity.decode(identity, 0)),
+                JournalIndex.readFrom(input, true, version == FORMAT_VERSION),
+                input.readLong());
     }
 
     static List<String> listNewestFirst(Disk disk) {

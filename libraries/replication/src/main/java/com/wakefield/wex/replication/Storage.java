@@ -3,6 +3,7 @@ package com.wakefield.wex.replication;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.LogKind;
+import com.wakefield.wex.protocol.history.HistoryChain;
 import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.replication.log.Journal;
 import com.wakefield.wex.replication.log.JournalEnd;
@@ -86,6 +87,10 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
         return journal;
     }
 
+    HistoryChain getHistoryChain() {
+        return journal.getIndex().getHistoryChain();
+    }
+
     JournalEnd getJournalEnd() {
         return journal.getIndex().getEnd();
     }
@@ -132,6 +137,11 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
     /** Returns a position that the saved entries are recorded to reach, although this journal may have lost them. */
     long getRecordedSavedPosition() {
         return Math.max(savedEndRecord.getPosition(), startRecord.hasStarted() ? LogRecord.HEADER_LENGTH : 0);
+    }
+
+    /** Returns the end of the entries of this journal that this replica has recorded as saved, or applied. */
+    long getKnownSavedPosition() {
+        return Math.max(savedEndRecord.getPosition(), applier.getPosition());
     }
 
     /** Records that the entries up to {@code savedPosition} are saved in {@code epoch}, if that is due. */

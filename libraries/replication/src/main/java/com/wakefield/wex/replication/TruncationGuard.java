@@ -43,8 +43,7 @@ final class TruncationGuard {
      * blocks.
      */
     void prepareTruncation(Peer primary, long position) {
-        long savedPosition = Math.max(
-                storage.getSavedEndRecord().getPosition(), storage.getApplier().getPosition());
+        long savedPosition = storage.getKnownSavedPosition();
         if (position < savedPosition) {
             throw createDisagreement(
                     primary, "lacks the saved entries from position " + position + " to " + savedPosition);

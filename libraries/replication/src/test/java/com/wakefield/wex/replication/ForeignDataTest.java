@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.LogKind;
+import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.replication.log.IdentityFile;
 import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.replication.log.SegmentHeader;
 import com.wakefield.wex.replication.log.ValueFile;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.transport.DiskFile;
 import java.nio.ByteBuffer;
@@ -231,7 +231,6 @@ class ForeignDataTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 356, message = "replicas that serve the copy's journal")
     void shouldNotElectACloneOfAWholeMachine() {
         List<SimulatedDisk.Image> recordImages = new ArrayList<>();
         installOnLastReplica(replicaSet.runOnCopy(replicaSet.createImages(), () -> {
@@ -259,10 +258,16 @@ class ForeignDataTest {
             replicaSet.saveInputs(9);
             replicaSet.finishBackgroundWork();
         }));
+        SimulatedDisk.Image currentImage = replicas.get(1).getDisk().createImage();
         replicas.get(1).restoreMachine(copiedImages.get(1));
 
         replicas.forEach(TestReplica::start);
 
+        replicaSet.finishBackgroundWork();
+        assertThat(replicas).noneMatch(TestReplica::isServing);
+        replicas.get(1).crash();
+        replicas.get(1).getDisk().restoreImage(currentImage);
+        replicas.get(1).start();
         assertSetResumesOnceTheLastDiskIsEmptied();
     }
 
@@ -323,26 +328,49 @@ class ForeignDataTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void shouldElectTheOnlyJournalWithAnEpochIfItIsNoCopyOrAPeerIsEmptied(boolean isCopy) {
-        SimulatedDisk.Image oldImage = replicas.get(0).getDisk().createImage();
-        replicas.forEach(TestReplica::crash);
-        installOnLastReplica(lastReplica.getDisk().createImage());
-        replicaSet.restartAll();
-        SimulatedDisk.Image laggingImage = replicas.get(1).getDisk().createImage();
+    void shouldElectTheOnlyJournalWithAHistoryOnlyOnceAPeerHasItToo(boolean isPeerEmptied) {
+        List<SimulatedDisk.Image> oldImages = replicaSet.createImages();
         replicaSet.restartAll();
         replicaSet.saveInputs(3);
         replicaSet.finishBackgroundWork();
         replicas.forEach(TestReplica::crash);
-        replicas.get(0).getDisk().restoreImage(oldImage);
-        replicas.get(1).restoreMachine(laggingImage);
-        if (isCopy) {
-            installOnLastReplica(lastReplica.getDisk().createImage());
+        replicas.get(0).getDisk().restoreImage(oldImages.get(0));
+        replicas.get(1).restoreMachine(oldImages.get(1));
+        if (isPeerEmptied) {
             replicas.get(0).getDisk().wipe();
         }
 
         replicas.forEach(TestReplica::start);
+        replicaSet.finishBackgroundWork();
+
+        assertThat(replicas).noneMatch(TestReplica::isServing);
+        assertThat(lastReplica.getReplica().findElectionRefusal().orElseThrow())
+                .contains("neither peer has recorded history");
+        replicas.forEach(TestReplica::crash);
+        replicas.get(0).getDisk().restoreImage(lastReplica.getDisk().createImage());
+        replicas.forEach(TestReplica::start);
+        replicaSet.assertConvergence();
+    }
+
+    @Test
+    void shouldElectAJournalWhoseLastHistoryThePeersKnowOnlyFromTheirVotes() {
+        replicaSet.saveInputs(3);
+        long oldHistoryId = replicaSet.waitForPrimary().getLastEntry().getHistoryId();
+        replicas.forEach(TestReplica::crash);
+        replicas.forEach(TestReplica::start);
+        replicaSet.waitUntil(() -> replicas.stream().anyMatch(ForeignDataTest::hasWonElection));
+        TestReplica winner = replicas.stream()
+                .filter(ForeignDataTest::hasWonElection)
+                .findFirst()
+                .orElseThrow();
+        long historyId = winner.getLastEntry().getHistoryId();
+        replicas.stream().filter(replica -> replica != winner).forEach(TestReplica::losePower);
+        replicaSet.finishBackgroundWork();
+
+        replicaSet.restartAll();
 
         replicaSet.assertConvergence();
+        assertThat(winner.getLastEntry().historyIds()).hasSize(3).startsWith(oldHistoryId, historyId);
     }
 
     @Test
@@ -384,11 +412,21 @@ class ForeignDataTest {
         });
     }
 
+    private static boolean hasWonElection(TestReplica replica) {
+        return replica.getReplica() != null && replica.getReplica().getRole() == ReplicaRole.PRIMARY;
+    }
+
     private void installOnLastReplica(SimulatedDisk.Image image) {
         lastReplica.getDisk().restoreImage(image);
     }
 
+    /** The truncation guard is behind the election's check, and alone protects data of a release without histories. */
     private void assertIntactReplicasStop(String expectedDifference) {
+        long copyHistoryId = JournalSummary.read(lastReplica.getDisk(), TestReplicaSet.LOG_SIZES)
+                .intactEntries()
+                .getHistoryChain()
+                .getLastId();
+        intactReplicas.forEach(replica -> replica.recordVote(copyHistoryId));
         replicas.forEach(TestReplica::start);
 
         replicaSet.waitUntil(() -> intactReplicas.stream().anyMatch(replica -> replica.getFailure() != null));

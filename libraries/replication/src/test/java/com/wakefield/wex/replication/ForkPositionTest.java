@@ -2,8 +2,6 @@ package com.wakefield.wex.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.replication.log.JournalEnd;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -28,7 +26,7 @@ class ForkPositionTest {
 
         assertThat(evidence.journals()).allSatisfy(journal -> {
             assertThat(evidence.findSavedPosition(journal)).isEqualTo(backupPosition);
-            assertThat(evidence.findSavedPositionAfterFork(journal)).isGreaterThan(backupPosition);
+            assertThat(evidence.findTailEndPosition(journal)).isGreaterThan(backupPosition);
         });
     }
 
@@ -79,22 +77,26 @@ class ForkPositionTest {
     }
 
     @Test
-    void shouldOfferTheEndOfTheBackupIfTwoColdStartsPrecedeTheNumberOfTheLostEpoch() {
-        RecoveryEvidence evidence = runUntilHalt(2, replicaSet::restartAll);
-
-        assertThat(evidence.listPossibleForks(evidence.journals().get(0)))
-                .extracting(ColdStart::savedPosition)
-                .contains(backupPosition);
-    }
-
-    @Test
-    @ExpectedFailure(bug = 362, message = "the proposal after two cold starts")
     void shouldProposeTheEndOfTheBackupIfTwoColdStartsPrecedeTheNumberOfTheLostEpoch() {
         RecoveryEvidence evidence = runUntilHalt(2, replicaSet::restartAll);
 
         assertThat(evidence.findSavedPosition(evidence.journals().get(0)))
                 .as("the proposal after two cold starts")
                 .isEqualTo(backupPosition);
+    }
+
+    @Test
+    void shouldProposeTheEndOfTheBackupAfterAllReplicasWereRebuilt() {
+        RecoveryEvidence evidence = runUntilHalt(2, () -> {
+            for (TestReplica replica : replicas) {
+                replica.crash();
+                replica.getDisk().wipe();
+                replica.start();
+                replicaSet.finishBackgroundWork();
+            }
+        });
+
+        assertThat(evidence.journals()).extracting(evidence::findSavedPosition).containsOnly(backupPosition);
     }
 
     private RecoveryEvidence runUntilHalt(int lostHandoverCount, Runnable actionAfterRestore) {
@@ -108,10 +110,7 @@ class ForkPositionTest {
         newerImage = replicas.get(1).getDisk().createImage();
         handOver(lostHandoverCount);
         replicaSet.saveInputs(20);
-        Replica<?> oldPrimary = replicaSet.waitForPrimary().getReplica();
-        seenEntry = new SavedEntry(
-                new JournalEnd(oldPrimary.getEpoch(), oldPrimary.getEndPosition()),
-                oldPrimary.getEpochChecksum(oldPrimary.getEpoch()));
+        seenEntry = replicaSet.waitForPrimary().getLastEntry();
         replicas.forEach(TestReplica::crash);
         replicas.forEach(replica -> replica.restoreMachine(images.get(replicas.indexOf(replica))));
         replicaSet.restartAll();
@@ -120,8 +119,7 @@ class ForkPositionTest {
         saveAndRecordInputs();
 
         TestReplica primary = replicaSet.waitForPrimary();
-        primary.getProcess()
-                .execute(() -> primary.getReplica().verifySeenEntry(seenEntry.end(), seenEntry.epochChecksum()));
+        primary.getProcess().execute(() -> primary.getReplica().verifySeenEntry(seenEntry));
         replicas.forEach(replicaSet::waitForFailure);
         return readEvidence();
     }

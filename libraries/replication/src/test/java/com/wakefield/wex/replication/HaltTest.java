@@ -2,7 +2,6 @@ package com.wakefield.wex.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.replication.log.JournalEnd;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -59,17 +58,15 @@ class HaltTest {
     @Test
     void shouldHaltWhenThePrimaryLacksAnEntryThatAConsumerHasSeen() {
         replicaSet.saveInputs(5);
-        JournalEnd seenEnd = new JournalEnd(
-                backup.getReplica().getEpoch(),
-                replicaSet.waitForPrimary().getReplica().getEndPosition());
-        verifySeenEntry(seenEnd);
+        SavedEntry seenEntry = replicaSet.waitForPrimary().getLastEntry();
+        verifySeenEntry(seenEntry);
         replicaSet.assertConvergence();
         replicas.forEach(TestReplica::crash);
         replicas.forEach(replica -> replica.getDisk().wipe());
         replicas.forEach(replica -> replica.getRecordDisk().wipe());
         replicas.forEach(TestReplica::start);
 
-        verifySeenEntry(seenEnd);
+        verifySeenEntry(seenEntry);
 
         assertAllReplicasHalt("lacks the saved entry");
     }
@@ -81,22 +78,21 @@ class HaltTest {
         oldPrimary.getProcess().pause();
         replicaSet.waitUntil(
                 () -> replicas.stream().filter(TestReplica::isPrimary).count() == 2);
-        Replica<?> successor = replicas.stream()
+        TestReplica successor = replicas.stream()
                 .filter(replica -> replica != oldPrimary && replica.isPrimary())
                 .findFirst()
-                .orElseThrow()
-                .getReplica();
+                .orElseThrow();
 
-        oldPrimary.getReplica().verifySeenEntry(new JournalEnd(successor.getEpoch(), successor.getEndPosition()), 0);
+        oldPrimary.getReplica().verifySeenEntry(successor.getLastEntry());
 
         assertThat(oldPrimary.isPrimary()).isFalse();
         oldPrimary.getProcess().resume();
         replicaSet.assertConvergence();
     }
 
-    private void verifySeenEntry(JournalEnd seenEnd) {
+    private void verifySeenEntry(SavedEntry seenEntry) {
         TestReplica primary = replicaSet.waitForPrimary();
-        primary.getProcess().execute(() -> primary.getReplica().verifySeenEntry(seenEnd, 0));
+        primary.getProcess().execute(() -> primary.getReplica().verifySeenEntry(seenEntry));
     }
 
     private void assertAllReplicasHalt(String cause) {

@@ -3,8 +3,6 @@ package com.wakefield.wex.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.protocol.Recoveries;
-import com.wakefield.wex.replication.log.JournalEnd;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -40,10 +38,7 @@ class RecoveryEvidenceTest {
         replicaSet.getSimulation().runFor(Duration.ofMillis(30));
         oldPrimary.losePower();
         replicaSet.saveInputs(3);
-        Replica<?> successor = replicaSet.waitForPrimary().getReplica();
-        seenEntry = new SavedEntry(
-                new JournalEnd(successor.getEpoch(), successor.getEndPosition()),
-                successor.getEpochChecksum(successor.getEpoch()));
+        seenEntry = replicaSet.waitForPrimary().getLastEntry();
         backups.forEach(TestReplica::crash);
         assertThat(readJournal(oldPrimary).getIntactPosition()).isGreaterThan(savedPosition);
     }
@@ -65,9 +60,7 @@ class RecoveryEvidenceTest {
         replicaSet.saveInputs(10);
         replicaSet.finishBackgroundWork();
 
-        oldPrimary
-                .getProcess()
-                .execute(() -> oldPrimary.getReplica().verifySeenEntry(seenEntry.end(), seenEntry.epochChecksum()));
+        oldPrimary.getProcess().execute(() -> oldPrimary.getReplica().verifySeenEntry(seenEntry));
         replicaSet.waitForFailure(oldPrimary);
 
         assertThat(findSavedPosition(List.of(oldPrimary))).isEqualTo(savedPosition);
@@ -86,9 +79,9 @@ class RecoveryEvidenceTest {
         RecoveryEvidence evidence = new RecoveryEvidence(List.of(fork), List.of(seenEntry), LastRecovery.NONE);
 
         assertThat(evidence.findSavedPosition(fork)).isEqualTo(savedPosition);
-        assertThat(evidence.findSavedPositionAfterFork(fork)).isEqualTo(fork.getIntactPosition());
+        assertThat(evidence.findTailEndPosition(fork)).isEqualTo(fork.getIntactPosition());
         assertThat(new RecoveryEvidence(List.of(unsavedTail), List.of(seenEntry), LastRecovery.NONE)
-                        .findSavedPositionAfterFork(unsavedTail))
+                        .findTailEndPosition(unsavedTail))
                 .isEqualTo(savedPosition);
     }
 
@@ -102,11 +95,13 @@ class RecoveryEvidenceTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 256, message = "the proposal from one journal")
-    void shouldProposeEverySavedEntryOfTheOnlyJournal() {
-        assertThat(findSavedPosition(backups.subList(0, 1)))
-                .as("the proposal from one journal")
-                .isEqualTo(seenEntry.end().position());
+    void shouldOfferEverySavedEntryOfTheOnlyJournalAsItsTail() {
+        JournalSummary journal = readJournal(backups.get(0));
+        RecoveryEvidence evidence = new RecoveryEvidence(List.of(journal), List.of(), LastRecovery.NONE);
+
+        assertThat(evidence.findTailEndPosition(journal))
+                .isEqualTo(seenEntry.end().position())
+                .isGreaterThan(evidence.findSavedPosition(journal));
     }
 
     @Test
@@ -123,7 +118,7 @@ class RecoveryEvidenceTest {
     @Test
     void shouldKeepNothingThatALaterRecoveryMayHaveVoided() {
         JournalSummary journal = readJournal(backups.get(0));
-        SavedEntry laterEntry = new SavedEntry(new JournalEnd(Recoveries.moveCounter(3, 1), savedPosition), 0);
+        SavedEntry laterEntry = new SavedEntry(Recoveries.moveCounter(3, 1), savedPosition, List.of());
 
         assertThat(new RecoveryEvidence(
                                 List.of(journal),
@@ -133,8 +128,7 @@ class RecoveryEvidenceTest {
                         .findSavedPosition(journal))
                 .isEqualTo(savedPosition);
         assertThat(findSavedPosition(backups, laterEntry)).isZero();
-        assertThat(findSavedPosition(
-                        backups, new SavedEntry(new JournalEnd(laterEntry.end().lastEpoch(), 0), 0)))
+        assertThat(findSavedPosition(backups, new SavedEntry(laterEntry.end().lastEpoch(), 0, List.of())))
                 .isEqualTo(seenEntry.end().position());
     }
 

@@ -8,7 +8,6 @@ import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.replication.log.SegmentHeader;
 import com.wakefield.wex.replication.log.ValueFile;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
@@ -180,10 +179,10 @@ class RecoveryTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 344, message = "replicas that serve without the last inputs")
-    void shouldElectNoPrimaryIfOneOfTwoEmptiedReplicasIsRestoredFromAnImageOfItsMachine() {
+    void shouldResumeInANewHistoryIfOneOfTwoEmptiedReplicasIsRestoredFromAnImageOfItsMachine() {
         List<SimulatedDisk.Image> images = replicaSet.createImages();
         List<TestReplica> holders = saveInputsOnTwoReplicasAndCrash();
+        SavedEntry lostEntry = holders.get(0).getLastEntry();
         holders.get(0).restoreMachine(images.get(replicas.indexOf(holders.get(0))));
         holders.get(1).getDisk().wipe();
         holders.get(1).getRecordDisk().wipe();
@@ -191,7 +190,11 @@ class RecoveryTest {
         replicas.forEach(TestReplica::start);
         replicaSet.finishBackgroundWork();
 
-        assertThat(replicas).as("replicas that serve without the last inputs").noneMatch(TestReplica::isServing);
+        TestReplica primary = replicaSet.waitForPrimary();
+        assertThat(primary.getReplica().getHistoryChain().findFork(lostEntry.historyIds()))
+                .isPresent();
+        primary.getProcess().execute(() -> primary.getReplica().verifySeenEntry(lostEntry));
+        assertThat(replicaSet.waitForFailure(primary)).hasMessageContaining("lacks the saved entry");
     }
 
     @Test

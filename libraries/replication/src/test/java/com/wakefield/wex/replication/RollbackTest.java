@@ -3,7 +3,7 @@ package com.wakefield.wex.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.protocol.Recoveries;
-import com.wakefield.wex.replication.log.JournalEnd;
+import com.wakefield.wex.protocol.history.History;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -25,15 +25,13 @@ class RollbackTest {
         List<SimulatedDisk.Image> images = replicaSet.createImages();
         IntStream.range(0, lostEpochCount).forEach(index -> replicaSet.restartAll());
         replicaSet.saveInputs(1);
-        Replica<?> oldPrimary = replicaSet.waitForPrimary().getReplica();
-        JournalEnd seenEnd = new JournalEnd(oldPrimary.getEpoch(), oldPrimary.getEndPosition());
-        int epochChecksum = oldPrimary.getEpochChecksum(seenEnd.lastEpoch());
+        SavedEntry seenEntry = replicaSet.waitForPrimary().getLastEntry();
         replicas.forEach(TestReplica::crash);
         replicas.forEach(replica -> replica.restoreMachine(images.get(replicas.indexOf(replica))));
         replicaSet.restartAll();
         replicaSet.saveInputs(5);
 
-        tellBackup(seenEnd, epochChecksum);
+        tellBackup(seenEntry);
 
         replicas.forEach(replica ->
                 assertThat(replicaSet.waitForFailure(replica)).hasMessageContaining("lacks the saved entry"));
@@ -41,7 +39,7 @@ class RollbackTest {
 
     @Test
     void shouldHaltWhenTheJournalsHaveLostARecovery() {
-        tellBackup(new JournalEnd(Recoveries.moveCounter(2, 1), 1_000), 0);
+        tellBackup(new SavedEntry(Recoveries.moveCounter(2, 1), 1_000, List.of()));
 
         replicas.forEach(
                 replica -> assertThat(replicaSet.waitForFailure(replica)).hasMessageContaining("lacks recovery 1"));
@@ -70,19 +68,35 @@ class RollbackTest {
         TestReplica backup = replicaSet.getBackups().get(0);
         backup.getProcess().pause();
         replicaSet.saveInputs(5);
-        Replica<?> primary = replicaSet.waitForPrimary().getReplica();
 
-        backup.getReplica()
-                .verifySeenEntry(
-                        new JournalEnd(primary.getEpoch(), primary.getEndPosition()),
-                        primary.getEpochChecksum(primary.getEpoch()));
+        backup.getReplica().verifySeenEntry(replicaSet.waitForPrimary().getLastEntry());
         backup.getProcess().resume();
 
         replicaSet.assertConvergence();
     }
 
-    private void tellBackup(JournalEnd seenEnd, int epochChecksum) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldHaltForAStoredEntryOfAnotherHistoryOnlyIfTheSetHasStartedColdSince(boolean startsCold) {
+        SavedEntry own = replicaSet.waitForPrimary().getLastEntry();
+        SavedEntry copied = new SavedEntry(2, 1_000, List.of(own.getHistoryId(), History.MIN_ID));
+        if (startsCold) {
+            replicaSet.restartAll();
+        }
+
+        replicas.forEach(replica ->
+                replica.getProcess().execute(() -> replica.getReplica().verifyStoredEntry(copied)));
+
+        if (startsCold) {
+            assertThat(replicaSet.waitForFailure(replicas.get(0))).hasMessageContaining("lacks the saved entry");
+        } else {
+            replicaSet.saveInputs(1);
+            replicaSet.assertConvergence();
+        }
+    }
+
+    private void tellBackup(SavedEntry seenEntry) {
         TestReplica backup = replicaSet.getBackups().get(0);
-        backup.getProcess().execute(() -> backup.getReplica().verifySeenEntry(seenEnd, epochChecksum));
+        backup.getProcess().execute(() -> backup.getReplica().verifySeenEntry(seenEntry));
     }
 }

@@ -73,7 +73,7 @@ final class TestReplica implements ReplicaListener {
 
     /** A restored image gets new file IDs, which a remounted volume or a block-level clone does not. */
     void keepDirectoryId() {
-        long[] values = ValueFile.read(getDisk(), ReplicaState.FILE_NAME, 8);
+        long[] values = ValueFile.read(getDisk(), ReplicaState.FILE_NAME, 10);
         values[5] = DirectoryIds.readId(getDisk());
         try (ValueFile epochFile = new ValueFile(getDisk(), ReplicaState.FILE_NAME)) {
             epochFile.write(values);
@@ -129,6 +129,23 @@ final class TestReplica implements ReplicaListener {
         return replica;
     }
 
+    /** Returns the journal's last entry, as a consumer that has seen it knows it. */
+    SavedEntry getLastEntry() {
+        return new SavedEntry(
+                replica.getEpoch(),
+                replica.getEndPosition(),
+                replica.getHistoryChain().listIds(replica.getEpoch()));
+    }
+
+    /** Makes the epoch file say that this replica has voted for {@code historyId}. */
+    void recordVote(long historyId) {
+        long[] values = ValueFile.read(getDisk(), ReplicaState.FILE_NAME, 10);
+        values[8] = historyId;
+        try (ValueFile epochFile = new ValueFile(getDisk(), ReplicaState.FILE_NAME)) {
+            epochFile.write(values);
+        }
+    }
+
     TestStateMachine getStateMachine() {
         return replica.getStateMachine();
     }
@@ -179,7 +196,7 @@ final class TestReplica implements ReplicaListener {
             long position = 0;
             while (records.load(files, position, Long.MAX_VALUE) > 0) {
                 LogRecord record = records.getRecord(0);
-                if (record.getPayloadLength() > 0) {
+                if (record.getPayloadLength() == TestReplicaSet.INPUT_LENGTH) {
                     inputIds.add(record.getBuffer().getLong(record.getPayloadOffset()));
                 }
                 position = record.getEndPosition();

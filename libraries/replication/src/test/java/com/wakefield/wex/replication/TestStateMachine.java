@@ -1,6 +1,7 @@
 package com.wakefield.wex.replication;
 
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.history.History;
 import com.wakefield.wex.replication.log.OutputAppender;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -28,7 +29,7 @@ final class TestStateMachine implements StateMachine {
 
     @Override
     public void apply(LogRecord entry, OutputAppender output) {
-        if (entry.getPayloadLength() > 0) {
+        if (entry.getPayloadLength() > 0 && History.find(entry).isEmpty()) {
             inputCount++;
             stateHash = 31 * stateHash + entry.getChecksum();
             output.append(entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());

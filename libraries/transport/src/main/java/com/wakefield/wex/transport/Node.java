@@ -1,5 +1,7 @@
 package com.wakefield.wex.transport;
 
+import java.util.Optional;
+
 /**
  * A replica, gateway, publisher or relay. Its constructor attaches it to an {@link EventLoop}, which then drives it.
  */
@@ -17,6 +19,11 @@ public interface Node extends AutoCloseable {
 
     /** Returns whether the node is caught up and connected to all it depends on. Call this on the loop's thread. */
     boolean isReady();
+
+    /** Returns why the node cannot become ready without an operator. Call this on the loop's thread. */
+    default Optional<String> findError() {
+        return Optional.empty();
+    }
 
     /** Passes the node's figures to {@code sink}. It runs on the loop's thread, so it must be quick. */
     default void collectMetrics(MetricSink sink) {}

@@ -1,18 +1,26 @@
 package com.wakefield.wex.gateway;
 
-import com.wakefield.wex.protocol.Recoveries;
+import com.wakefield.wex.gateway.resume.ResumePoint;
+import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReplayStart;
+import com.wakefield.wex.protocol.codec.ReportEncoder;
+import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import com.wakefield.wex.protocol.codec.StreamOpenedEncoder;
+import com.wakefield.wex.protocol.codec.StreamSegmentsEncoder;
+import com.wakefield.wex.protocol.history.StreamHistory;
 import com.wakefield.wex.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** The report streams of one login, and where each of them starts. */
 final class LoginStreams {
+    private static final int MIN_HISTORY_VERSION = 4;
+
     private final EventLoop loop;
     private final MemberConnection member;
     private final int partitionCount;
@@ -62,20 +70,22 @@ final class LoginStreams {
         skipsReports = false;
     }
 
-    /**
-     * Opens {@code stream} and returns true, unless the member's resume position is past the end in {@code status}.
-     * {@code onMismatch} runs later if the report at that position is not the one that the member has seen.
-     */
-    boolean tryOpenStream(int partition, ReportStream stream, SessionStatusDecoder status, Runnable onMismatch) {
-        long lastSeenSequence = getStartSequence(partition, stream);
+    /** Opens {@code stream} and returns true, unless the member's resume position is invalid as of {@code status}. */
+    boolean tryOpenStream(int partition, ReportStream stream, SessionStatusDecoder status) {
+        ResumePoint point = member.getResumePositions()
+                .resolvePosition(partition, stream, status, skippedSequences.getOrDefault(stream, 0L));
         long lastReportSequence = status.lastReportSequence();
         long highestOrderId = status.highestOrderId();
         int gracePeriodMs = status.cancelOnDisconnectMs();
-        if (lastSeenSequence > lastReportSequence) {
+        if (point.outcome() == ResumePoint.Outcome.REJECT) {
             return false;
         }
+        // StreamOpened moves the member's position back, so a disconnection after it would lose the notice.
+        if (point.outcome() == ResumePoint.Outcome.VOID_LATER_REPORTS) {
+            sendVoidNotice(stream.getSession(), partition, point.lastSequence());
+        }
         stream.open(
-                lastSeenSequence + 1,
+                point.lastSequence() + 1,
                 nextSequence -> member.getConnection()
                         .append(new StreamOpenedEncoder())
                         .session(stream.getSession())
@@ -83,12 +93,8 @@ final class LoginStreams {
                         .lastReportSequence(lastReportSequence)
                         .nextReportSequence(nextSequence)
                         .highestOrderId(highestOrderId)
-                        .cancelOnDisconnectMs(gracePeriodMs));
-        // A later recovery may have voided the member's report, and its notice says so.
-        if (Recoveries.getRecoveryNumber(lastSeenSequence) == Recoveries.getRecoveryNumber(lastReportSequence)) {
-            stream.verifyLastReport(
-                    member.getResumePositions().getLastTimestampNs(stream.getSession(), partition), onMismatch);
-        }
+                        .cancelOnDisconnectMs(gracePeriodMs),
+                history -> sendHistory(stream.getSession(), partition, history));
         return true;
     }
 
@@ -122,6 +128,26 @@ final class LoginStreams {
             sent.addBufferedBytes(member.getConnection().getPendingBytes());
         }
         return sent;
+    }
+
+    private void sendVoidNotice(int session, int partition, long lastValidSequence) {
+        member.getConnection()
+                .append(new ReportEncoder())
+                .reportType(ReportType.NOTICE)
+                .reason(Reason.PARTITION_RECOVERED)
+                .session(session)
+                .partition(partition)
+                .previousOrderId(lastValidSequence);
+    }
+
+    private void sendHistory(int session, int partition, StreamHistory history) {
+        if (member.getConnection().getProtocolVersion() >= MIN_HISTORY_VERSION) {
+            byte[] segments = history.encode();
+            member.getConnection()
+                    .append(new StreamSegmentsEncoder(), new UnsafeBuffer(segments), 0, segments.length)
+                    .session(session)
+                    .partition(partition);
+        }
     }
 
     /** Returns the last report that the member has seen or has asked to skip. */

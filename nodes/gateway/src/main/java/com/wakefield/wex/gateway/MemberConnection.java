@@ -25,6 +25,7 @@ import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.ResumeStreamDecoder;
 import com.wakefield.wex.protocol.codec.StopSendingDecoder;
 import com.wakefield.wex.protocol.codec.StopSendingEncoder;
+import com.wakefield.wex.protocol.codec.StreamSegmentsDecoder;
 import com.wakefield.wex.protocol.codec.TimeReplyEncoder;
 import com.wakefield.wex.protocol.codec.TimeRequestDecoder;
 import com.wakefield.wex.transport.Connection;
@@ -92,7 +93,8 @@ final class MemberConnection implements ConnectionHandler {
         this.connection = connection;
         this.account = account;
         this.readableSessions = directory.getReadableSessions(account);
-        this.resumePositions = new ResumePositions(readableSessions, partitions.size());
+        this.resumePositions = new ResumePositions(
+                readableSessions, partitions.size(), !account.protocol().isFix());
     }
 
     Connection getConnection() {
@@ -243,6 +245,8 @@ final class MemberConnection implements ConnectionHandler {
             answerGatewayQuery(frame.decode(new GatewayQueryDecoder()).partition());
         } else if (login == null && frame.getType() == LoginDecoder.TEMPLATE_ID) {
             onLogin(frame);
+        } else if (login == null && frame.getType() == StreamSegmentsDecoder.TEMPLATE_ID) {
+            resumePositions.addHistory(frame);
         } else if (login != null || frame.getType() != ResumeStreamDecoder.TEMPLATE_ID) {
             throw frame.createUnexpectedTypeException();
         } else if (!resumePositions.add(frame.decode(new ResumeStreamDecoder()))) {

@@ -177,7 +177,7 @@ final class MemberLogin {
         }
         ReportStream ownStream = streams.addStream(
                 partition, output, id.session(), (stream, status) -> onOwnStatus(index, stream, status));
-        resumeChecks[index] = new ResumeCheck(partition, ownStream, member.getResumePositions());
+        resumeChecks[index] = new ResumeCheck(partition, ownStream, member.getResumePositions(), id.token());
     }
 
     // A status with a lower login number comes from a replica that has not applied this login yet.
@@ -190,7 +190,7 @@ final class MemberLogin {
                     isConfirmed ? LoginRejectReason.SUPERSEDED : LoginRejectReason.STALE_LOGIN_NUMBER,
                     status.loginNumber());
         } else if (!resumeChecks[partition].checkStatus(status)) {
-            rejectPosition(partition, stream, status.loginNumber(), false);
+            rejectPosition(partition, stream, status.loginNumber());
         } else if (status.loginToken() == id.token() && !isConfirmed) {
             confirmPartition(partition, stream, status);
         }
@@ -230,14 +230,13 @@ final class MemberLogin {
     }
 
     private void openStream(int partition, ReportStream stream, SessionStatusDecoder status) {
-        if (!streams.tryOpenStream(
-                partition, stream, status, () -> rejectPosition(partition, stream, id.number(), true))) {
-            rejectPosition(partition, stream, id.number(), false);
+        if (!streams.tryOpenStream(partition, stream, status)) {
+            rejectPosition(partition, stream, id.number());
         }
     }
 
     /** A member's position may be wrong, but that of a FIX shard shows that the partition has lost saved entries. */
-    private void rejectPosition(int partition, ReportStream stream, int loginNumber, boolean isNumberReused) {
+    private void rejectPosition(int partition, ReportStream stream, int loginNumber) {
         if (member.getAccount().protocol().isFix()) {
             int session = stream.getSession();
             partitions
@@ -245,8 +244,7 @@ final class MemberLogin {
                     .sendSeenReport(
                             session,
                             member.getResumePositions().getLastSequence(session, partition, 0),
-                            member.getResumePositions().getLastTimestampNs(session, partition),
-                            isNumberReused);
+                            member.getResumePositions().getLastForkHistoryId());
         }
         member.reject(LoginRejectReason.INVALID_RESUME_POSITION, loginNumber);
     }

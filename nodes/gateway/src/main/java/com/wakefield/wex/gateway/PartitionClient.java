@@ -10,10 +10,13 @@ import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.LinkAckDecoder;
+import com.wakefield.wex.protocol.codec.LoginRenewalInputEncoder;
 import com.wakefield.wex.protocol.codec.OpenLinkEncoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.SeenReportEncoder;
 import com.wakefield.wex.protocol.codec.SessionInUseDecoder;
+import com.wakefield.wex.protocol.history.HistoryIds;
+import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
@@ -58,7 +61,7 @@ final class PartitionClient implements ReplicaLink.Listener {
     private long seenPosition;
     private int gatewayCount;
 
-    private int seenEpochChecksum;
+    private List<Long> seenHistoryIds = List.of();
     private Reachability reachability = Reachability.UNKNOWN;
     private long responsivenessChangeNs;
 
@@ -124,21 +127,28 @@ final class PartitionClient implements ReplicaLink.Listener {
     }
 
     SeenEntry getSeenEntry() {
-        return new SeenEntry(seenEpoch, seenPosition, seenEpochChecksum);
+        return new SeenEntry(seenEpoch, seenPosition, seenHistoryIds);
     }
 
     /**
      * Tells the primary of a report that a FIX shard has and the partition lacks. The shard's next login repeats it.
      */
-    void sendSeenReport(int session, long reportSequence, long timestampNs, boolean isNumberReused) {
+    void sendSeenReport(int session, long reportSequence, long forkHistoryId) {
         if (primary != null) {
             primary.getConnection()
                     .append(new SeenReportEncoder())
                     .session(session)
                     .reportSequence(reportSequence)
-                    .timestampNs(timestampNs)
-                    .isNumberReused(Booleans.encode(isNumberReused));
+                    .forkHistoryId(forkHistoryId);
         }
+    }
+
+    /** Tells the primary, if there is one, that the login of {@code session} has outlasted a cold election. */
+    boolean tryRenewLogin(int session) {
+        if (primary != null) {
+            primary.getConnection().append(new LoginRenewalInputEncoder()).session(session);
+        }
+        return primary != null;
     }
 
     PartitionLogins getLogins() {
@@ -214,12 +224,14 @@ final class PartitionClient implements ReplicaLink.Listener {
     }
 
     @Override
-    public void onOpen(OpenLinkEncoder openLink) {
-        openLink.linkId(linkId)
+    public OpenLinkEncoder appendOpenLink(Connection connection) {
+        DirectBuffer ids = HistoryIds.encodePayload(seenHistoryIds);
+        return connection
+                .append(new OpenLinkEncoder(), ids, 0, ids.capacity())
+                .linkId(linkId)
                 .nextLinkSequence(window.getFirstSequence())
                 .seenEpoch(seenEpoch)
-                .seenPosition(seenPosition)
-                .seenEpochChecksum(seenEpochChecksum);
+                .seenPosition(seenPosition);
     }
 
     @Override
@@ -244,7 +256,7 @@ final class PartitionClient implements ReplicaLink.Listener {
         if (ack.appliedPosition() > seenPosition) {
             seenEpoch = ack.appliedEpoch();
             seenPosition = ack.appliedPosition();
-            seenEpochChecksum = ack.appliedEpochChecksum();
+            seenHistoryIds = link.getHistoryIds();
         }
         if (primary != null) {
             int creditPerMs = Math.min(primary.getCreditPerMs(), sourceSelector.getCreditPerMs());
@@ -348,11 +360,10 @@ final class PartitionClient implements ReplicaLink.Listener {
 
     private void openPrimaryLink(ReplicaLink link) {
         List<Integer> route = link.getRoute();
-        onOpen(link.getConnection()
-                .append(new OpenLinkEncoder())
+        appendOpenLink(link.getConnection())
                 .epoch(epoch)
                 .openNumber(++openNumber)
-                .firstHop((short) (route.size() == 1 ? 0 : 1 + route.get(0))));
+                .firstHop((short) (route.size() == 1 ? 0 : 1 + route.get(0)));
         logins.onPrimaryLinkOpen();
         window.resendAll(link);
         scheduler.forwardPendingInputs();

@@ -24,6 +24,8 @@ import com.wakefield.wex.protocol.codec.ReportsSkippedDecoder;
 import com.wakefield.wex.protocol.codec.SessionInUseDecoder;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import com.wakefield.wex.protocol.codec.StallStatusDecoder;
+import com.wakefield.wex.protocol.codec.StreamSegmentDecoder;
+import com.wakefield.wex.protocol.history.HistoryIds;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.ConnectionOptions;
@@ -41,8 +43,8 @@ final class ReplicaLink implements ConnectionHandler {
 
     /** The gateway's state for the partition, which all links to its replicas share. */
     interface Listener {
-        /** Fills in the first message of a link. */
-        void onOpen(OpenLinkEncoder openLink);
+        /** Appends the first message of a link. */
+        OpenLinkEncoder appendOpenLink(Connection connection);
 
         /** A link's role, epoch or responsiveness has changed. */
         void onLinkChange();
@@ -75,6 +77,7 @@ final class ReplicaLink implements ConnectionHandler {
     private InputTimeWriter timeWriter;
     private LagDetector lagDetector = new LagDetector();
     private ReplicaRole role = ReplicaRole.RECOVERING;
+    private List<Long> historyIds = List.of();
     private long epoch;
     private long acknowledgedSequence;
     private long progressNs;
@@ -147,6 +150,11 @@ final class ReplicaLink implements ConnectionHandler {
         return prober.getEstimator().getSampleCount() == 0 ? ReplicaRole.RECOVERING : role;
     }
 
+    /** Returns the histories of the entries that the replica has applied. */
+    List<Long> getHistoryIds() {
+        return historyIds;
+    }
+
     long getEpoch() {
         return epoch;
     }
@@ -184,7 +192,7 @@ final class ReplicaLink implements ConnectionHandler {
         for (int replicaIndex : route.subList(1, route.size())) {
             connection.append(new ForwardLinkEncoder()).replicaIndex((short) replicaIndex);
         }
-        listener.onOpen(connection.append(new OpenLinkEncoder()));
+        listener.appendOpenLink(connection);
         stalled = false;
         lagDetector = new LagDetector();
         timeWriter = new InputTimeWriter(loop, connection);
@@ -218,6 +226,8 @@ final class ReplicaLink implements ConnectionHandler {
                 listener.getReportRouter()
                         .onReportsSkipped(
                                 this, frame.decode(new ReportsSkippedDecoder()).session());
+            case StreamSegmentDecoder.TEMPLATE_ID ->
+                listener.getReportRouter().onSegment(frame.decode(new StreamSegmentDecoder()));
             case ClockStepDecoder.TEMPLATE_ID ->
                 listener.getReportRouter().onClockStep(frame.decode(new ClockStepDecoder()));
             case StallStatusDecoder.TEMPLATE_ID -> {
@@ -225,7 +235,7 @@ final class ReplicaLink implements ConnectionHandler {
                 listener.onStallChange();
             }
             case SessionInUseDecoder.TEMPLATE_ID -> listener.onSessionInUse(frame.decode(new SessionInUseDecoder()));
-            case ReplicaStatusDecoder.TEMPLATE_ID -> onStatus(frame.decode(new ReplicaStatusDecoder()));
+            case ReplicaStatusDecoder.TEMPLATE_ID -> onStatus(frame);
             case ListedSymbolDecoder.TEMPLATE_ID ->
                 listener.onSymbol(frame.decode(new ListedSymbolDecoder()).symbol());
             default -> throw frame.createUnexpectedTypeException();
@@ -249,12 +259,14 @@ final class ReplicaLink implements ConnectionHandler {
         return name;
     }
 
-    private void onStatus(ReplicaStatusDecoder status) {
+    private void onStatus(Frame frame) {
+        ReplicaStatusDecoder status = frame.decode(new ReplicaStatusDecoder());
         if (status.partition() != partition || status.tradingDay() != tradingDay) {
             throw new ProtocolException("the replica serves partition " + status.partition() + " on trading day "
                     + status.tradingDay() + ", expected " + partition + " on " + tradingDay);
         }
         role = status.role();
+        historyIds = HistoryIds.decodePayload(frame, status);
         epoch = status.epoch();
         listener.onLinkChange();
     }

@@ -8,6 +8,7 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.ClockStepDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
+import com.wakefield.wex.protocol.codec.StreamSegmentDecoder;
 import com.wakefield.wex.protocol.codec.SubscribeReportsEncoder;
 import com.wakefield.wex.protocol.codec.UnsubscribeReportsEncoder;
 import com.wakefield.wex.transport.EventLoop;
@@ -145,6 +146,15 @@ final class ReportRouter {
         }
     }
 
+    void onSegment(StreamSegmentDecoder segment) {
+        Subscription subscription = subscriptionsBySession.get(segment.session());
+        if (subscription != null) {
+            for (ReportStream stream : subscription.streams) {
+                stream.onSegment(segment);
+            }
+        }
+    }
+
     void onReportsSkipped(ReplicaLink source, int session) {
         Subscription subscription = subscriptionsBySession.get(session);
         if (subscription != null) {
@@ -239,7 +249,8 @@ final class ReportRouter {
                 .append(subscribeEncoder)
                 .session(subscription.session)
                 .nextReportSequence(stream.getReplaySequence())
-                .maxReportCount(stream.getMaxReplayCount());
+                .maxReportCount(stream.getMaxReplayCount())
+                .segmentCount(stream.getHistory().size());
     }
 
     private void unsubscribe(ReplicaLink source, Subscription subscription) {

@@ -1,23 +1,23 @@
 package com.wakefield.wex.gateway;
 
-import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.ClockStepDecoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
+import com.wakefield.wex.protocol.codec.StreamSegmentDecoder;
+import com.wakefield.wex.protocol.history.StreamHistory;
+import com.wakefield.wex.protocol.history.StreamHistory.Segment;
 import com.wakefield.wex.transport.Connection;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One member connection's position in the reports of one session in one partition. */
 final class ReportStream {
     private static final long NOT_OPEN = Long.MAX_VALUE;
-
-    /** A report that is only verified must not block the later ones if it is unreadable, as in an unmounted archive. */
-    private static final int MAX_VERIFICATION_REPLAY_COUNT = 32;
 
     private final MemberOutput output;
     private final int session;
@@ -29,11 +29,8 @@ final class ReportStream {
     private boolean needsNewerStatus;
     private ReportMerger.@Nullable Input mergerInput;
 
-    /** Of the report before {@link #nextSequence}, until that is verified. Otherwise 0. */
-    private long expectedTimestampNs;
-
-    private Runnable mismatchHandler = () -> {};
-    private int verificationReplayCount;
+    private StreamHistory history = StreamHistory.START;
+    private Consumer<StreamHistory> historyAnnouncer = unused -> {};
 
     ReportStream(MemberOutput output, int session, BiConsumer<ReportStream, SessionStatusDecoder> statusHandler) {
         this.output = output;
@@ -62,23 +59,30 @@ final class ReportStream {
         return nextSequence != NOT_OPEN;
     }
 
-    /** Opens the stream. {@code announcer} tells the member where it starts, now and at each recovery notice. */
-    void open(long firstSequence, LongConsumer announcer) {
+    /**
+     * Opens the stream. {@code announcer} tells the member where it starts, now and at each recovery notice.
+     * {@code historyAnnouncer} tells it the history, now and before the first report of each segment.
+     */
+    void open(long firstSequence, LongConsumer announcer, Consumer<StreamHistory> historyAnnouncer) {
+        this.historyAnnouncer = historyAnnouncer;
         this.announcer = announcer;
         nextSequence = firstSequence;
         announcer.accept(firstSequence);
+        historyAnnouncer.accept(history);
         if (mergerInput != null) {
             mergerInput.open(firstSequence);
         }
     }
 
-    /**
-     * Delivers nothing until the report before the first has been replayed with {@code timestampNs}, unless that is 0.
-     * Call this right after {@link #open}.
-     */
-    void verifyLastReport(long timestampNs, Runnable onMismatch) {
-        expectedTimestampNs = timestampNs;
-        mismatchHandler = onMismatch;
+    StreamHistory getHistory() {
+        return history;
+    }
+
+    void onSegment(StreamSegmentDecoder segment) {
+        if (segment.segmentIndex() == history.size()) {
+            history = history.add(new Segment(segment.historyId(), segment.epoch(), segment.previousSequence()));
+            historyAnnouncer.accept(history);
+        }
     }
 
     void disconnectMember(String cause) {
@@ -91,7 +95,7 @@ final class ReportStream {
     }
 
     boolean needsReplay() {
-        return needsNewerStatus || (getFirstRequiredSequence() <= lastKnownSequence && hasCapacity());
+        return needsNewerStatus || (nextSequence <= lastKnownSequence && hasCapacity());
     }
 
     /** Returns the next report for the member, which grows while the stream makes progress. */
@@ -101,7 +105,7 @@ final class ReportStream {
 
     /** Returns the first report to replay, or a number beyond the end if none can be delivered now. */
     long getReplaySequence() {
-        return hasCapacity() ? getFirstRequiredSequence() : NOT_OPEN;
+        return hasCapacity() ? nextSequence : NOT_OPEN;
     }
 
     /** Returns how many reports the stream can take at once, or 0 for any number. */
@@ -111,9 +115,7 @@ final class ReportStream {
 
     /** Delivers a report if it is the next one. Returns false if the stream will need this report again. */
     boolean offer(Frame report, long reportSequence) {
-        if (expectedTimestampNs != 0) {
-            compareTimestamp(report, reportSequence);
-        } else if (reportSequence == nextSequence && hasCapacity()) {
+        if (reportSequence == nextSequence && hasCapacity()) {
             send(report, null);
             nextSequence++;
             return true;
@@ -128,14 +130,11 @@ final class ReportStream {
 
     void onStatus(SessionStatusDecoder status) {
         lastKnownSequence = Math.max(lastKnownSequence, status.lastReportSequence());
-        needsNewerStatus = false;
-        if (expectedTimestampNs != 0
-                && Booleans.decode(status.endsReplay())
-                && status.lastReportSequence() >= getReplaySequence()
-                && ++verificationReplayCount == MAX_VERIFICATION_REPLAY_COUNT) {
-            expectedTimestampNs = 0;
+        // A status for another stream of the session can precede the segments that this one has asked for.
+        needsNewerStatus = !isOpen() && status.segmentCount() > history.size();
+        if (!needsNewerStatus) {
+            statusHandler.accept(this, status);
         }
-        statusHandler.accept(this, status);
     }
 
     /** See {@link ReportMerger.Input#onLinkProgress}. */
@@ -154,21 +153,6 @@ final class ReportStream {
     void onReportsSkipped(Connection link) {
         if (mergerInput != null) {
             mergerInput.onReportsSkipped(link);
-        }
-    }
-
-    private long getFirstRequiredSequence() {
-        return expectedTimestampNs == 0 ? nextSequence : nextSequence - 1;
-    }
-
-    private void compareTimestamp(Frame report, long reportSequence) {
-        if (reportSequence != nextSequence - 1) {
-            return;
-        }
-        if (report.decode(reportDecoder).timestampNs() == expectedTimestampNs) {
-            expectedTimestampNs = 0;
-        } else {
-            mismatchHandler.run();
         }
     }
 

@@ -1,5 +1,6 @@
 package com.wakefield.wex.gateway;
 
+import com.wakefield.wex.gateway.resume.ResumePoint.Outcome;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 
 /**
@@ -12,17 +13,20 @@ final class ResumeCheck {
 
     private final PartitionClient partition;
     private final ReportStream stream;
-    private final long reportSequence;
+    private final ResumePositions positions;
+    private final long loginToken;
     private final int openingLoginNumber;
     private boolean valid;
     private boolean needsBarrier;
     private long barrierSequence = UNKNOWN;
     private long barrierPosition = UNKNOWN;
 
-    ResumeCheck(PartitionClient partition, ReportStream stream, ResumePositions positions) {
+    ResumeCheck(PartitionClient partition, ReportStream stream, ResumePositions positions, long loginToken) {
+        this.positions = positions;
+        this.loginToken = loginToken;
         this.partition = partition;
         this.stream = stream;
-        this.reportSequence = positions.getLastSequence(stream.getSession(), partition.getIndex(), 0);
+        long reportSequence = positions.getLastSequence(stream.getSession(), partition.getIndex(), 0);
         this.openingLoginNumber = positions.getOpeningLoginNumber(partition.getIndex());
         this.valid = reportSequence == 0 && openingLoginNumber == 0;
     }
@@ -41,9 +45,24 @@ final class ResumeCheck {
         return openingLoginNumber != 0 && status.loginNumber() > openingLoginNumber && status.clientId() != clientId;
     }
 
-    /** Returns false if {@code status} proves that the report does not exist. */
+    /**
+     * Returns false if {@code status} proves that the position is invalid. A login that has outlasted a cold election
+     * is journaled again, because the account's next position may be of the new history.
+     */
     boolean checkStatus(SessionStatusDecoder status) {
-        valid |= reportSequence <= status.lastReportSequence();
+        boolean isOwnLogin = status.loginToken() == loginToken;
+        positions.setLastLoginEpoch(
+                partition.getIndex(), isOwnLogin ? status.previousLoginEpoch() : status.loginEpoch());
+        if (isOwnLogin
+                && stream.getHistory().hasHistoryAfter(status.loginEpoch())
+                && !partition.tryRenewLogin(stream.getSession())) {
+            stream.requestNewerStatus();
+        }
+        valid = valid
+                || positions
+                                .resolvePosition(partition.getIndex(), stream, status, 0)
+                                .outcome()
+                        != Outcome.REJECT;
         needsBarrier = !valid;
         return valid || status.appliedPosition() < barrierPosition;
     }

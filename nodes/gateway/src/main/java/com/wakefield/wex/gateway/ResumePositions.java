@@ -1,6 +1,14 @@
 package com.wakefield.wex.gateway;
 
+import com.wakefield.wex.gateway.resume.ResumePoint;
+import com.wakefield.wex.gateway.resume.ResumePoint.Outcome;
+import com.wakefield.wex.gateway.resume.ResumePoint.StreamEnd;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.ResumeStreamDecoder;
+import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
+import com.wakefield.wex.protocol.codec.StreamSegmentsDecoder;
+import com.wakefield.wex.protocol.history.StreamHistory;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,9 +21,15 @@ final class ResumePositions {
     private final int partitionCount;
     private final int[] openingLoginNumbers;
     private final Map<StreamKey, Long> lastSequences = new HashMap<>();
-    private final Map<StreamKey, Long> lastTimestampsNs = new HashMap<>();
+    private final Map<StreamKey, StreamHistory> histories = new HashMap<>();
+    private final long[] lastLoginEpochs;
+    private final boolean acceptsVoidNotice;
+    private long lastForkHistoryId;
 
-    ResumePositions(List<Integer> readableSessions, int partitionCount) {
+    /** {@code acceptsVoidNotice} is whether the reader can get new reports under the numbers of void ones. */
+    ResumePositions(List<Integer> readableSessions, int partitionCount, boolean acceptsVoidNotice) {
+        this.acceptsVoidNotice = acceptsVoidNotice;
+        this.lastLoginEpochs = new long[partitionCount];
         this.readableSessions = readableSessions;
         this.partitionCount = partitionCount;
         this.openingLoginNumbers = new int[partitionCount];
@@ -30,7 +44,7 @@ final class ResumePositions {
         }
         StreamKey key = new StreamKey(resume.session(), resume.partition());
         lastSequences.put(key, resume.lastReportSequence());
-        lastTimestampsNs.put(key, resume.lastReportSequence() == 0 ? 0 : resume.lastTimestampNs());
+
         openingLoginNumbers[resume.partition()] =
                 Math.max(openingLoginNumbers[resume.partition()], resume.openingLoginNumber());
         return true;
@@ -46,8 +60,41 @@ final class ResumePositions {
         return lastSequences.getOrDefault(new StreamKey(session, partition), defaultSequence);
     }
 
-    /** Returns the timestampNs of the last report that the member has seen of a stream, or 0 if it named none. */
-    long getLastTimestampNs(int session, int partition) {
-        return lastTimestampsNs.getOrDefault(new StreamKey(session, partition), 0L);
+    /** Records the history of the position that the member has just named. */
+    void addHistory(Frame message) {
+        StreamSegmentsDecoder stream = message.decode(new StreamSegmentsDecoder());
+        StreamKey key = new StreamKey(stream.session(), stream.partition());
+        if (!lastSequences.containsKey(key)) {
+            throw new ProtocolException("StreamSegments of session " + key.session() + " in partition "
+                    + key.partition() + " follows no ResumeStream");
+        }
+        histories.put(key, StreamHistory.decodePayload(message, stream));
+    }
+
+    /** Records the epoch in which {@code partition} applied the account's last login before this one. */
+    void setLastLoginEpoch(int partition, long epoch) {
+        lastLoginEpochs[partition] = epoch;
+    }
+
+    /**
+     * Compares the member's position with {@code stream} as of {@code status}. Without one, it starts after
+     * {@code defaultSequence}.
+     */
+    ResumePoint resolvePosition(int partition, ReportStream stream, SessionStatusDecoder status, long defaultSequence) {
+        StreamKey key = new StreamKey(stream.getSession(), partition);
+        StreamEnd member = lastSequences.containsKey(key)
+                ? new StreamEnd(lastSequences.get(key), histories.getOrDefault(key, StreamHistory.UNKNOWN))
+                : new StreamEnd(defaultSequence, stream.getHistory());
+        ResumePoint point = ResumePoint.resolve(
+                member, new StreamEnd(status.lastReportSequence(), stream.getHistory()), lastLoginEpochs[partition]);
+        lastForkHistoryId = point.forkHistoryId();
+        return point.outcome() == Outcome.VOID_LATER_REPORTS && !acceptsVoidNotice
+                ? new ResumePoint(Outcome.REJECT, point.lastSequence(), point.forkHistoryId())
+                : point;
+    }
+
+    /** Returns the {@link ResumePoint#forkHistoryId} of the position that was resolved last. */
+    long getLastForkHistoryId() {
+        return lastForkHistoryId;
     }
 }

@@ -232,7 +232,9 @@ class ClientLibraryTest {
         first.enter(1, ACME, Side.BUY, 10);
         first.enter(2, ACME, Side.SELL, 10);
         exchange.waitForAnswers(first);
-        assertThat(first.getSession().getStreamPositions()).contains(new StreamPosition(1, 0, 4, TRADING_DAY));
+        assertThat(first.getSession().getStreamPositions())
+                .usingRecursiveFieldByFieldElementComparatorIgnoringFields("history")
+                .contains(new StreamPosition(1, 0, 4, TRADING_DAY));
         first.getProcess().crash();
 
         List<StreamPosition> yesterday = List.of(new StreamPosition(1, 0, 3, TRADING_DAY - 1));

@@ -16,7 +16,14 @@ import java.util.List;
 final class TestMember implements SessionListener {
     /** The fields of a report that the tests compare. */
     record Received(
-            ReportType type, Reason reason, long orderId, int quantity, int leavesQuantity, long reportSequence) {}
+            ReportType type,
+            Reason reason,
+            long orderId,
+            int quantity,
+            int leavesQuantity,
+            long reportSequence,
+            long previousOrderId,
+            long matchId) {}
 
     private final SimulatedProcess process;
     private final TradingSession session;
@@ -74,7 +81,9 @@ final class TestMember implements SessionListener {
                 report.orderId(),
                 report.quantity(),
                 report.leavesQuantity(),
-                report.reportSequence()));
+                report.reportSequence(),
+                report.previousOrderId(),
+                report.matchId()));
         reportListener.run();
     }
 

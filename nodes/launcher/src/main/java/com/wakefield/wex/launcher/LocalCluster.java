@@ -180,8 +180,8 @@ public final class LocalCluster {
             }
             requireNoExit();
             for (NodeStatus status : statuses) {
-                if (status.certificateError().isPresent()) {
-                    throw new NodeFailureException(status.certificateError().get());
+                if (status.error().isPresent()) {
+                    throw new NodeFailureException(status.error().get());
                 }
             }
             Duration elapsed = Duration.ofNanos(System.nanoTime() - startNs);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param role null if the node does not answer
  * @param pid also present for a local process that does not answer, because it is starting or paused
- * @param certificateError why the node's answer could not be read, if TLS is the cause
+ * @param error why the node will not be seen as ready: its certificate, or its own reason
  */
 public record NodeStatus(
         NodeConfig node,
@@ -21,7 +21,7 @@ public record NodeStatus(
         boolean ready,
         OptionalLong pid,
         String dataDirectory,
-        Optional<String> certificateError) {
+        Optional<String> error) {
     /** Scripts take a {@code primary} or {@code backup} for a partition's, so a FIX shard's are reported separately. */
     public boolean hasShardRole() {
         return node.kind() == NodeKind.FIX_GATEWAY && (role == Node.Role.PRIMARY || role == Node.Role.BACKUP);

@@ -47,7 +47,7 @@ public final class StatusReader {
                             health.ready(),
                             OptionalLong.of(health.pid()),
                             health.dataDirectory(),
-                            Optional.empty()))
+                            health.error().map(cause -> node.name() + " " + cause)))
                     .orElseGet(() -> new NodeStatus(node, null, false, localPid, dataDirectory, Optional.empty()));
         } catch (CertificateException e) {
             String error = "the certificate of " + node.name() + " is not acceptable: " + e.getMessage();

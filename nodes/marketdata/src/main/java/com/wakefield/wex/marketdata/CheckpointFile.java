@@ -10,6 +10,8 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,16 +20,15 @@ record CheckpointFile(ClusterDay day, int partition) {
     static final String NAME = "checkpoint";
 
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointFile.class);
-    private static final int FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 4;
 
     /**
      * The point of the journal, and of the ITCH feed, at which a checkpoint was taken.
      *
-     * @param epochChecksum of the first entry of the cursor's epoch
      * @param directoryId of the directory in which it was taken
      */
-    record Header(JournalCursor cursor, int epochChecksum, long directoryId, ItchCheckpoint itch) {
-        static final Header START = new Header(JournalCursor.START, 0, 0, ItchCheckpoint.START);
+    record Header(JournalCursor cursor, long directoryId, ItchCheckpoint itch) {
+        static final Header START = new Header(JournalCursor.START, 0, ItchCheckpoint.START);
     }
 
     /** The caller closes {@code engine}. */
@@ -43,7 +44,10 @@ record CheckpointFile(ClusterDay day, int partition) {
         output.writeLong(header.cursor().position());
         output.writeInt(header.cursor().entryLength());
         output.writeInt(header.cursor().checksum());
-        output.writeInt(header.epochChecksum());
+        output.writeInt(header.cursor().historyIds().size());
+        for (long id : header.cursor().historyIds()) {
+            output.writeLong(id);
+        }
         output.writeLong(header.directoryId());
         header.itch().write(output);
         engine.writeSnapshot(output);
@@ -79,10 +83,19 @@ record CheckpointFile(ClusterDay day, int partition) {
         if (!stored.equals(this)) {
             throw new IOException("it is of " + stored.day + ", partition " + stored.partition);
         }
-        JournalCursor cursor = new JournalCursor(input.readLong(), input.readLong(), input.readInt(), input.readInt());
-        Header header = new Header(cursor, input.readInt(), input.readLong(), ItchCheckpoint.read(input));
+        JournalCursor cursor = new JournalCursor(
+                input.readLong(), input.readLong(), input.readInt(), input.readInt(), readHistoryIds(input));
+        Header header = new Header(cursor, input.readLong(), ItchCheckpoint.read(input));
         engine.readSnapshot(input);
         return header;
+    }
+
+    private static List<Long> readHistoryIds(DataInput input) throws IOException {
+        List<Long> ids = new ArrayList<>();
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            ids.add(input.readLong());
+        }
+        return ids;
     }
 
     private static MatchingEngine createEngine(int reservedOrderCount) {

@@ -9,10 +9,10 @@ import com.wakefield.wex.marketdata.CheckpointFile.Header;
 import com.wakefield.wex.marketdata.itch.ItchFeed;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.history.HistoryIds;
 import com.wakefield.wex.replication.SavedEntry;
 import com.wakefield.wex.replication.follower.JournalCursor;
 import com.wakefield.wex.replication.follower.JournalFollower;
-import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.transport.BackgroundFailures;
 import com.wakefield.wex.transport.ChecksummedFiles;
 import com.wakefield.wex.transport.DirectoryIds;
@@ -25,6 +25,7 @@ import java.io.DataOutput;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import org.agrona.CloseHelper;
 import org.agrona.ExpandableDirectByteBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -70,7 +71,7 @@ final class Checkpointer {
     private final long directoryId;
     private final SavedEntry ownStartEntry;
     private long epoch;
-    private int epochChecksum;
+    private List<Long> historyIds;
     private long lastPosition;
     private long appliedPosition;
     private long earliestSaveNs;
@@ -99,10 +100,10 @@ final class Checkpointer {
         this.worker = loop.createWorker(node.name() + "-checkpoint");
         this.directoryId = DirectoryIds.readId(disk);
         this.epoch = start.header().cursor().epoch();
-        this.epochChecksum = start.header().epochChecksum();
+        this.historyIds = start.header().cursor().historyIds();
         this.lastPosition = start.header().cursor().position();
         this.ownStartEntry = start.header().directoryId() == directoryId
-                ? new SavedEntry(new JournalEnd(epoch, lastPosition), epochChecksum)
+                ? new SavedEntry(epoch, lastPosition, historyIds)
                 : SavedEntry.NONE;
         if (lastPosition == 0 && disk.exists(CheckpointFile.NAME)) {
             deleteCheckpoint();
@@ -151,7 +152,7 @@ final class Checkpointer {
         appliedPosition = entry.getEndPosition();
         if (entry.getEpoch() != epoch) {
             epoch = entry.getEpoch();
-            epochChecksum = entry.getChecksum();
+            historyIds = HistoryIds.addIfStartedBy(historyIds, entry);
         }
         if (appliedPosition - lastPosition < cluster.settings().snapshotIntervalBytes()
                 || loop.getNowNs() < earliestSaveNs
@@ -161,7 +162,7 @@ final class Checkpointer {
         lastPosition = appliedPosition;
         earliestSaveNs = Long.MAX_VALUE;
         Header header =
-                new Header(JournalCursor.createAfter(entry), epochChecksum, directoryId, itchFeed.createCheckpoint());
+                new Header(JournalCursor.createAfter(entry, historyIds), directoryId, itchFeed.createCheckpoint());
         if (engine.getRestingOrderCount() <= MAX_COPIED_ORDER_COUNT) {
             saveCopy(header);
         } else {

@@ -126,7 +126,7 @@ public final class PublisherNode implements ManagedNode {
     public void registerOperations(OperationRegistry registry) {
         registry.register(SeenEntry.QUERY, (operator, query) -> {
             SavedEntry entry = follower.getLastKnownEntry();
-            return new SeenEntry(entry.end().lastEpoch(), entry.end().position(), entry.epochChecksum());
+            return new SeenEntry(entry.end().lastEpoch(), entry.end().position(), entry.historyIds());
         });
         registry.register(DeliveryOperations.POLL_ITCH_READERS, (operator, request) -> itchFeed.listReaders());
         registry.register(

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.codec.Side;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.DiskFile;
 import com.wakefield.wex.transport.RebuildRequiredException;
@@ -55,18 +54,6 @@ class ForeignCheckpointTest {
         assertThat(feed.getReplica(0).getLastSubscribedPosition()).isZero();
     }
 
-    @Test
-    @ExpectedFailure(bug = 356, message = "the epoch that the clone claims")
-    void shouldNotClaimTheEntriesOfABlockLevelCloneWithTheSameHostNameAndPath() {
-        restartOnCopy(100, CheckpointFile.NAME, "itch.log", "directory-id");
-
-        feed.runFor(200);
-
-        assertThat(feed.getReplica(0).takeHighestSeenEpoch())
-                .as("the epoch that the clone claims")
-                .isZero();
-    }
-
     private void restartOnCopy(int orderCount, String... fileNames) {
         enterBids(feed, orderCount, 90_200);
         Stream.of(PUBLISHER, "publisher-0-1", "replica-0-1", "replica-0-2")
@@ -76,11 +63,6 @@ class ForeignCheckpointTest {
             enterBids(copy, COPY_ORDER_COUNT, 90_100);
             assertThat(copy.getDisk(PUBLISHER).listFiles()).contains(fileNames);
             for (String name : fileNames) {
-                if (name.equals("directory-id")) {
-                    // A link has the same file ID, as the file in a clone does.
-                    copy.getDisk(PUBLISHER).tryLink(name, feed.getDisk(PUBLISHER));
-                    continue;
-                }
                 try (DiskFile source = copy.getDisk(PUBLISHER).open(name);
                         DiskFile target = feed.getDisk(PUBLISHER).open(name)) {
                     ByteBuffer bytes = ByteBuffer.allocate(1 << 20);

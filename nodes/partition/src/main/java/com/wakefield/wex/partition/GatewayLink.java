@@ -10,6 +10,7 @@ import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.InputTimeDecoder;
 import com.wakefield.wex.protocol.codec.LinkAckEncoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
+import com.wakefield.wex.protocol.codec.LoginRenewalInputDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
@@ -89,9 +90,12 @@ final class GatewayLink {
             case InputTimeDecoder.TEMPLATE_ID -> inputReceiver.onInputTime(frame.decode(timeDecoder));
 
             case LoginInputDecoder.TEMPLATE_ID -> inputReceiver.onLoginInput(frame, connection);
+            case LoginRenewalInputDecoder.TEMPLATE_ID ->
+                inputReceiver.onLoginRenewal(
+                        frame.decode(new LoginRenewalInputDecoder()).session());
             case SeenReportDecoder.TEMPLATE_ID -> inputReceiver.onSeenReport(frame.decode(new SeenReportDecoder()));
             case OpenLinkDecoder.TEMPLATE_ID -> {
-                inputReceiver.onOpenLink(frame.decode(new OpenLinkDecoder()));
+                inputReceiver.onOpenLink(frame);
                 repeatAck();
             }
             case SubscribeReportsDecoder.TEMPLATE_ID -> subscribe(frame.decode(new SubscribeReportsDecoder()));
@@ -131,7 +135,8 @@ final class GatewayLink {
             }
             // The gateway may have ignored the last acknowledgement, which no reports preceded.
             repeatAck();
-            reportSender.requestReplay(session, request.nextReportSequence(), request.maxReportCount());
+            reportSender.requestReplay(
+                    session, request.nextReportSequence(), request.maxReportCount(), request.segmentCount());
         }
     }
 
@@ -165,7 +170,6 @@ final class GatewayLink {
                     .append(ackEncoder)
                     .linkSequence(linkSequence)
                     .appliedEpoch(replica.getAppliedEpoch())
-                    .appliedEpochChecksum(replica.getEpochChecksum(replica.getAppliedEpoch()))
                     .appliedPosition(replica.getAppliedPosition())
                     .creditPerMs(creditPerMs)
                     .delayUs(Requests.toQueuedUs(nowNs - matchedNs));

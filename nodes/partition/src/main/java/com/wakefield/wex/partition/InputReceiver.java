@@ -1,7 +1,7 @@
 package com.wakefield.wex.partition;
 
-import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
+import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.ProtocolException;
@@ -12,9 +12,9 @@ import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.SeenReportDecoder;
-import com.wakefield.wex.replication.LostReport;
+import com.wakefield.wex.protocol.history.HistoryIds;
 import com.wakefield.wex.replication.Replica;
-import com.wakefield.wex.replication.log.JournalEnd;
+import com.wakefield.wex.replication.SavedEntry;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
 import org.jspecify.annotations.Nullable;
@@ -44,19 +44,27 @@ final class InputReceiver {
         this.sequencer = sequencer;
     }
 
-    void onOpenLink(OpenLinkDecoder openLink) {
+    void onOpenLink(Frame frame) {
+        OpenLinkDecoder openLink = frame.decode(new OpenLinkDecoder());
         epoch = openLink.epoch();
         nextLinkSequence = openLink.nextLinkSequence();
-        replica.verifySeenEntry(
-                new JournalEnd(openLink.seenEpoch(), openLink.seenPosition()), openLink.seenEpochChecksum());
+        replica.verifySeenEntry(new SavedEntry(
+                openLink.seenEpoch(), openLink.seenPosition(), HistoryIds.decodePayload(frame, openLink)));
         progress = replica.canAppend(epoch) ? sequencer.getProgress(openLink.linkId()) : null;
+    }
+
+    void onLoginRenewal(int session) {
+        if (replica.canAppend(epoch)
+                && session >= 1
+                && session <= MarketRules.MAX_SESSION
+                && replica.getStateMachine().getStreamHistories().needsLoginRenewal(session)) {
+            sequencer.appendOwnInput(ControlInputs.encodeLoginRenewal(session));
+        }
     }
 
     void onSeenReport(SeenReportDecoder report) {
         if (replica.canAppend(epoch) && report.session() >= 1 && report.session() <= MarketRules.MAX_SESSION) {
-            sequencer.verifySeenReport(
-                    new LostReport(report.session(), report.reportSequence(), report.timestampNs()),
-                    Booleans.decode(report.isNumberReused()));
+            sequencer.verifySeenReport(report.session(), report.reportSequence(), report.forkHistoryId());
         }
     }
 

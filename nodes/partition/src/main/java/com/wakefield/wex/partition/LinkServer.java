@@ -11,7 +11,6 @@ import com.wakefield.wex.protocol.codec.LinkProbeReplyEncoder;
 import com.wakefield.wex.protocol.codec.LoginPresenceDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
-import com.wakefield.wex.protocol.codec.ReplicaStatusEncoder;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.transport.Acceptor;
 import com.wakefield.wex.transport.Connection;
@@ -123,12 +122,7 @@ final class LinkServer implements Acceptor {
     }
 
     private void sendStatus(Connection connection) {
-        connection
-                .append(new ReplicaStatusEncoder())
-                .epoch(replica.getServingEpoch())
-                .tradingDay(config.tradingDay())
-                .partition(partition)
-                .role(replica.getServingRole());
+        replica.appendStatus(connection).tradingDay(config.tradingDay()).partition(partition);
     }
 
     private final class LinkHandler implements ConnectionHandler {

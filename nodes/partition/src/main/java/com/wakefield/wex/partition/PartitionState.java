@@ -3,6 +3,7 @@ package com.wakefield.wex.partition;
 import static java.util.Objects.requireNonNull;
 
 import com.wakefield.wex.matching.MatchingEngine;
+import com.wakefield.wex.partition.history.StreamHistories;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.LogRecord;
@@ -11,7 +12,9 @@ import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.codec.AuditInputDecoder;
 import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
+import com.wakefield.wex.protocol.codec.LoginRenewalInputDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.history.StreamHistory;
 import com.wakefield.wex.replication.StateMachine;
 import com.wakefield.wex.replication.log.FormatVersions;
 import com.wakefield.wex.replication.log.OutputAppender;
@@ -30,7 +33,7 @@ final class PartitionState implements StateMachine {
     private static final int MIN_SNAPSHOT_VERSION = 3;
     private static final int CLIENT_LOGINS_SNAPSHOT_VERSION = 4;
     private static final int SEALED_REPORT_SNAPSHOT_VERSION = 4;
-    private static final int ATTRIBUTES_SNAPSHOT_VERSION = 5;
+    private static final int HISTORIES_SNAPSHOT_VERSION = 5;
     private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
     /** Receives results as entries are applied. */
@@ -40,6 +43,9 @@ final class PartitionState implements StateMachine {
 
         /** Precedes the report that {@code step} names. */
         default void onClockStep(int session, ClockSteps.Step step) {}
+
+        /** Precedes the first report of the segments of {@code history} from {@code firstIndex}. */
+        default void onSegments(int session, StreamHistory history, int firstIndex) {}
 
         void onEntryStart();
 
@@ -53,6 +59,7 @@ final class PartitionState implements StateMachine {
     private final AuditTrail auditTrail = new AuditTrail();
     private final ClientLogins clientLogins = new ClientLogins();
     private final ClockSteps clockSteps = new ClockSteps();
+    private final StreamHistories streamHistories = new StreamHistories();
     private final InputHandler controlInputHandler = this::onControlInput;
     private final LoginInputDecoder loginDecoder = new LoginInputDecoder();
     private final LinkProgressInputDecoder progressDecoder = new LinkProgressInputDecoder();
@@ -83,6 +90,10 @@ final class PartitionState implements StateMachine {
 
     ClientLogins getClientLogins() {
         return clientLogins;
+    }
+
+    StreamHistories getStreamHistories() {
+        return streamHistories;
     }
 
     ClockSteps getClockSteps() {
@@ -119,6 +130,7 @@ final class PartitionState implements StateMachine {
         output = entryOutput;
         entryCrc.reset();
         clockSteps.onEntry(entry);
+        streamHistories.onEntry(entry);
         matcher.applyEntry(entry, controlInputHandler);
         stateHash = stateHash * HASH_MULTIPLIER + entryCrc.getValue();
         if (listener != null) {
@@ -145,12 +157,12 @@ final class PartitionState implements StateMachine {
         for (int session : sessions) {
             snapshot.writeInt(session);
             getReports(session).writeTo(snapshot);
-            getReports(session).writeLastSealedReport(snapshot);
         }
         openBlocks.writeTo(snapshot);
         auditTrail.writeTo(snapshot);
         clientLogins.writeTo(snapshot);
         clockSteps.writeTo(snapshot);
+        streamHistories.writeTo(snapshot);
         getEngine().writeSnapshot(snapshot);
     }
 
@@ -165,8 +177,8 @@ final class PartitionState implements StateMachine {
         for (int remaining = snapshot.readInt(); remaining > 0; remaining--) {
             SessionReports reports = getReports(snapshot.readInt());
             reports.readFrom(snapshot);
-            if (version >= SEALED_REPORT_SNAPSHOT_VERSION) {
-                reports.readLastSealedReport(snapshot, version >= ATTRIBUTES_SNAPSHOT_VERSION);
+            if (version == SEALED_REPORT_SNAPSHOT_VERSION) {
+                snapshot.readFully(new byte[ReportDecoder.BLOCK_LENGTH]);
             }
         }
         openBlocks.readFrom(snapshot);
@@ -174,6 +186,9 @@ final class PartitionState implements StateMachine {
         if (version >= CLIENT_LOGINS_SNAPSHOT_VERSION) {
             clientLogins.readFrom(snapshot, version);
             clockSteps.readFrom(snapshot);
+        }
+        if (version >= HISTORIES_SNAPSHOT_VERSION) {
+            streamHistories.readFrom(snapshot);
         }
         getEngine().readSnapshot(snapshot);
     }
@@ -190,6 +205,9 @@ final class PartitionState implements StateMachine {
             sequencesByLinkId.put(progressDecoder.linkId(), progressDecoder.linkSequence());
         } else if (input.getType() == LoginInputDecoder.TEMPLATE_ID) {
             onLogin(input.decode(loginDecoder));
+        } else if (input.getType() == LoginRenewalInputDecoder.TEMPLATE_ID) {
+            streamHistories.renewLogin(
+                    input.decode(new LoginRenewalInputDecoder()).session());
         } else if (input.getType() == AuditInputDecoder.TEMPLATE_ID) {
             auditTrail.addRecord(timestampNs, input);
         }
@@ -197,6 +215,7 @@ final class PartitionState implements StateMachine {
 
     private void onLogin(LoginInputDecoder login) {
         if (getEngine().getLoginToken(login.session()) == login.loginToken()) {
+            streamHistories.recordLogin(login.session(), login.loginToken());
             clientLogins.onLogin(login);
         }
         if (listener != null) {
@@ -227,10 +246,14 @@ final class PartitionState implements StateMachine {
             int session = report.session();
             if (openBlocks.addReport(session, report)) {
                 getReports(session).addSealedBlock(openBlocks.sealBlock(session, requireNonNull(output)));
-                getReports(session).setLastSealedReport(report);
             }
             ClockSteps.Step step = clockSteps.recordReport(report);
+            int newSegmentCount = streamHistories.recordReport(report);
             if (listener != null) {
+                if (newSegmentCount > 0) {
+                    StreamHistory history = streamHistories.getRecordedHistory(session);
+                    listener.onSegments(session, history, history.size() - newSegmentCount);
+                }
                 if (step != null) {
                     listener.onClockStep(session, step);
                 }

@@ -8,7 +8,6 @@ import com.wakefield.wex.protocol.DeltaCodec;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.ReportListener;
-import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.replication.log.OutputLog;
 import com.wakefield.wex.replication.log.RecordBuffer;
@@ -95,14 +94,6 @@ final class ReportReplayer {
      */
     void addReplay(MatchingEngine engine, int session, long nextReportSequence, int maxReportCount) {
         long firstSequence = engine.skipUnusedSequences(session, nextReportSequence);
-        SessionReports reports = replica.getStateMachine().getReports(session);
-        if (reports.endsSealedBlocks(firstSequence)) {
-            ReportDecoder report = reports.copyLastSealedReport();
-            if (report.reportSequence() == firstSequence) {
-                reportSink.onReport(report);
-                firstSequence++;
-            }
-        }
         long reportCount =
                 Recoveries.getOrdinal(engine.getLastReportSequence(session)) - Recoveries.getOrdinal(firstSequence) + 1;
         Replay replay = new Replay(session, firstSequence, reportCount);

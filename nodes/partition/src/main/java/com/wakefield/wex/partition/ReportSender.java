@@ -2,6 +2,7 @@ package com.wakefield.wex.partition;
 
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.matching.OrderBook;
+import com.wakefield.wex.partition.history.StreamHistories;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Reports;
@@ -11,6 +12,8 @@ import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportsSkippedEncoder;
 import com.wakefield.wex.protocol.codec.SessionStatusEncoder;
+import com.wakefield.wex.protocol.codec.StreamSegmentEncoder;
+import com.wakefield.wex.protocol.history.StreamHistory;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
@@ -61,6 +64,19 @@ final class ReportSender {
                 .reportSequence(step.reportSequence());
     }
 
+    void sendSegments(int session, StreamHistory history, int firstIndex) {
+        for (int index = firstIndex; index < history.size(); index++) {
+            StreamHistory.Segment segment = history.segments().get(index);
+            connection
+                    .append(new StreamSegmentEncoder())
+                    .session(session)
+                    .segmentIndex(index)
+                    .historyId(segment.historyId())
+                    .epoch(segment.epoch())
+                    .previousSequence(segment.previousSequence());
+        }
+    }
+
     /** Sends nothing after {@link #stopReports}: a status says that the session's live reports follow. */
     void sendStatus(int session, boolean endsReplay) {
         if (!activeSessions.contains(session)) {
@@ -69,6 +85,7 @@ final class ReportSender {
         MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
         sendNewSymbols(engine);
         gaplessSessions.add(session);
+        StreamHistories histories = replica.getStateMachine().getStreamHistories();
         ClientLogins.FirstLogin firstLogin =
                 replica.getStateMachine().getClientLogins().getFirstLogin(session);
         connection
@@ -82,15 +99,19 @@ final class ReportSender {
                 .highestSequencedOrderId(engine.getHighestSequencedOrderId(session))
                 .cancelOnDisconnectMs(engine.getGracePeriodMs(session))
                 .lastReportSequence(engine.getLastReportSequence(session))
+                .segmentCount(computeHistory(engine, session).size())
+                .loginEpoch(histories.getLoginEpoch(session))
+                .previousLoginEpoch(histories.getPreviousLoginEpoch(session))
                 .appliedPosition(replica.getAppliedPosition())
                 .endsReplay(Booleans.encode(endsReplay));
     }
 
     /** Sends one batch of reports from {@code nextReportSequence}, if there are any, and then the session's status. */
-    void requestReplay(int session, long nextReportSequence, int maxReportCount) {
+    void requestReplay(int session, long nextReportSequence, int maxReportCount, int knownSegmentCount) {
         activeSessions.add(session);
         MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
         boolean isCurrent = nextReportSequence > engine.getLastReportSequence(session);
+        sendSegments(session, computeHistory(engine, session), Math.max(1, knownSegmentCount));
         replica.getStateMachine().getClockSteps().getSteps(session).forEach(step -> sendClockStep(session, step));
         // A status also precedes the batch, so that a superseded login ends before its successor's answers arrive.
         sendStatus(session, isCurrent);
@@ -128,6 +149,12 @@ final class ReportSender {
         if (gaplessSessions.remove(session)) {
             connection.append(new ReportsSkippedEncoder()).session(session);
         }
+    }
+
+    private StreamHistory computeHistory(MatchingEngine engine, int session) {
+        return replica.getStateMachine()
+                .getStreamHistories()
+                .computeHistory(session, engine.getLastReportSequence(session));
     }
 
     private void sendNewSymbols(MatchingEngine engine) {

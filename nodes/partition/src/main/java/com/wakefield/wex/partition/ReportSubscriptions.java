@@ -1,6 +1,7 @@
 package com.wakefield.wex.partition;
 
 import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.history.StreamHistory;
 import org.agrona.collections.ArrayUtil;
 
 /** Passes each live result to the gateway connections that subscribe to its session. */
@@ -43,6 +44,13 @@ final class ReportSubscriptions implements PartitionState.Listener {
     public void onClockStep(int session, ClockSteps.Step step) {
         for (ReportSender sender : sendersBySession.get(session)) {
             sender.sendClockStep(session, step);
+        }
+    }
+
+    @Override
+    public void onSegments(int session, StreamHistory history, int firstIndex) {
+        for (ReportSender sender : sendersBySession.get(session)) {
+            sender.sendSegments(session, history, firstIndex);
         }
     }
 

@@ -15,7 +15,7 @@ import com.wakefield.wex.protocol.codec.ContinueInputEncoder;
 import com.wakefield.wex.protocol.codec.LinkProgressInputEncoder;
 import com.wakefield.wex.protocol.codec.StartDayInputEncoder;
 import com.wakefield.wex.protocol.packing.OrderPacker;
-import com.wakefield.wex.replication.LostReport;
+import com.wakefield.wex.replication.JournalSummary;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.transport.EventLoop;
 import org.agrona.DirectBuffer;
@@ -110,20 +110,17 @@ final class Sequencer {
         }
     }
 
-    /**
-     * Halts the set if it lacks a report that a FIX shard has journaled, unless a recovery has voided that since.
-     *
-     * @param isNumberReused whether a replica has replayed a different report under the number of {@code report}
-     */
-    void verifySeenReport(LostReport report, boolean isNumberReused) {
-        long reportSequence = report.reportSequence();
-        long lastSequence = replica.getDrainedStateMachine().getEngine().getLastReportSequence(report.session());
-        if (Recoveries.getRecoveryNumber(reportSequence) >= getRecoveryNumber()
-                && (isNumberReused || reportSequence > lastSequence)) {
-            replica.haltSet(
-                    "the primary of epoch " + replica.getEpoch() + " lacks " + report + ", which its FIX shard has"
-                            + (isNumberReused ? ", and has used that number again" : "")
-                            + "; more than one replica has lost data");
+    /** Halts the set if it lacks a report that a FIX shard has journaled, unless a recovery has voided that since. */
+    void verifySeenReport(int session, long reportSequence, long forkHistoryId) {
+        boolean hasFork = replica.getHistoryChain().listIds(Long.MAX_VALUE).contains(forkHistoryId);
+        long lastSequence = replica.getDrainedStateMachine().getEngine().getLastReportSequence(session);
+        if (hasFork
+                || (Recoveries.getRecoveryNumber(reportSequence) >= getRecoveryNumber()
+                        && reportSequence > lastSequence)) {
+            replica.haltSet("the primary of epoch " + replica.getEpoch() + " lacks report " + reportSequence
+                    + " of session " + session + ": "
+                    + (hasFork ? JournalSummary.describeShardFork(forkHistoryId) : "its FIX shard has it")
+                    + "; more than one replica has lost data");
         }
     }
 

@@ -9,11 +9,6 @@ import com.wakefield.wex.protocol.Reports;
 import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -74,7 +69,7 @@ class SessionReportsTest {
     }
 
     @Test
-    void shouldStoreAFullBlockOfTheLongestReportsAndSnapshotItsLastOne() throws IOException {
+    void shouldStoreAFullBlockOfTheLongestReports() {
         Random random = new Random(1);
         List<byte[]> frames = new ArrayList<>();
         for (int count = 0; count < ReportBlock.CAPACITY; count++) {
@@ -85,20 +80,13 @@ class SessionReportsTest {
             frames.add(frame);
         }
         openBlocks.sealBlock(1, this::appendRecord);
-        SessionReports reports = new SessionReports();
-        reports.setLastSealedReport(Reports.decodeFrame(frames.get(frames.size() - 1)));
-        ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
-        reports.writeLastSealedReport(new DataOutputStream(snapshot));
 
         List<byte[]> replayedFrames = new ArrayList<>();
         ReportBlock.copyOf(records.get(0))
                 .decode(ReportBlock.createCodec(), replayed -> replayedFrames.add(Reports.copyFrame(replayed)));
-        SessionReports restored = new SessionReports();
-        restored.readLastSealedReport(new DataInputStream(new ByteArrayInputStream(snapshot.toByteArray())), true);
 
         assertThat(records.get(0).getLength()).isLessThanOrEqualTo(LogRecord.MAX_LENGTH);
         assertThat(replayedFrames).containsExactlyElementsOf(frames);
-        assertThat(Reports.copyFrame(restored.copyLastSealedReport())).isEqualTo(frames.get(frames.size() - 1));
     }
 
     /** Uses a record's index as its position. */

@@ -7,13 +7,16 @@ import com.wakefield.wex.transport.Node;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The body of a node's {@value #PATH} response.
  *
  * @param ready whether the node is caught up and connected, and its event loop is running
+ * @param error why it cannot become ready without an operator
  */
-public record Health(String name, long pid, String dataDirectory, Node.Role role, boolean ready) {
+public record Health(
+        String name, long pid, String dataDirectory, Node.Role role, boolean ready, Optional<String> error) {
     public static final String PATH = "/health";
 
     /** Parses a response, or throws an IOException if {@code json} did not come from a node. */
@@ -25,7 +28,13 @@ public record Health(String name, long pid, String dataDirectory, Node.Role role
                 && fields.get("data_dir") instanceof String dataDirectory
                 && fields.get("role") instanceof String role
                 && fields.get("ready") instanceof Boolean ready) {
-            return new Health(name, pid.longValue(), dataDirectory, EnumNames.parse(role, Node.Role.values()), ready);
+            return new Health(
+                    name,
+                    pid.longValue(),
+                    dataDirectory,
+                    EnumNames.parse(role, Node.Role.values()),
+                    ready,
+                    Optional.ofNullable(fields.get("error")).map(Object::toString));
         }
         throw new IOException("the response is not a node's health");
     }
@@ -37,6 +46,7 @@ public record Health(String name, long pid, String dataDirectory, Node.Role role
         fields.put("data_dir", dataDirectory);
         fields.put("role", EnumNames.format(role));
         fields.put("ready", ready);
+        error.ifPresent(cause -> fields.put("error", cause));
         return Json.formatValue(fields);
     }
 }

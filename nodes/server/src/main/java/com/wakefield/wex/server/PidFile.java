@@ -5,13 +5,14 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.OptionalLong;
 import org.agrona.CloseHelper;
 
@@ -50,7 +51,7 @@ public final class PidFile implements AutoCloseable {
      * @throws IllegalStateException if another process owns it; the message starts with {@code resourceName}
      */
     public static PidFile acquire(Path file, String resourceName) throws IOException {
-        Files.createDirectories(file.getParent());
+        FileSystemDisk.createSyncedDirectory(Objects.requireNonNull(file.getParent()));
         FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE);
         try {
             if (channel.tryLock(OWNER_LOCK_POSITION, 1, false) == null) {

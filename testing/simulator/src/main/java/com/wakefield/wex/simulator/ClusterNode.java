@@ -24,6 +24,8 @@ import com.wakefield.wex.testsupport.SimulatedHost;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.RebuildRequiredException;
+import com.wakefield.wex.transport.RestartRequiredException;
 import java.nio.file.NoSuchFileException;
 import java.util.HashSet;
 import java.util.Optional;
@@ -45,6 +47,9 @@ final class ClusterNode extends SupervisedProcess {
     /** {@code process} stands for the continuation of the process that ran on the previous day. */
     private record DayChange(SimulatedProcess process, Optional<ReplicaOptions> recoveredAs) {}
 
+    /** Everything that a machine stores. */
+    record MachineImage(SimulatedDisk.Image data, Optional<SimulatedDisk.Image> archive, SimulatedDisk.Image records) {}
+
     private final SimulatedCluster cluster;
     private final Set<SimulatedProcess> processesWithDeletedFiles = new HashSet<>();
     private NodeConfig config;
@@ -56,6 +61,7 @@ final class ClusterNode extends SupervisedProcess {
     private boolean wasEverDamaged;
     private DataState dataState = DataState.INTACT;
     private boolean checksInvariants = true;
+    private boolean mayHalt;
 
     ClusterNode(SimulatedCluster cluster, SimulatedHost host, NodeConfig config) {
         super(host);
@@ -171,6 +177,31 @@ final class ClusterNode extends SupervisedProcess {
         checksInvariants = false;
     }
 
+    /** Like {@link #disableInvariantChecks}, and lets the node stop as it does after a loss of saved entries. */
+    void leaveFaultModel() {
+        disableInvariantChecks();
+        mayHalt = true;
+    }
+
+    MachineImage createMachineImage() {
+        return new MachineImage(
+                getDisk().createImage(),
+                findArchive().map(SimulatedDisk::createImage),
+                getRecordDisk().createImage());
+    }
+
+    /** Crashes the node, and returns all its disks to {@code image}. */
+    void restoreMachine(MachineImage image) {
+        crash();
+        getDisk().restoreImage(image.data());
+        findArchive().ifPresent(archive -> archive.restoreImage(image.archive().orElseThrow()));
+        getRecordDisk().restoreImage(image.records());
+    }
+
+    Optional<String> findError() {
+        return Optional.ofNullable(node).flatMap(Node::findError);
+    }
+
     boolean isDamaged() {
         return dataState != DataState.INTACT;
     }
@@ -244,6 +275,10 @@ final class ClusterNode extends SupervisedProcess {
         cluster.getSimulation().schedule(0, process::crash);
     }
 
+    private Optional<SimulatedDisk> findArchive() {
+        return getDisk().findSubdirectory(SegmentArchiver.DIRECTORY_NAME).map(SimulatedDisk.class::cast);
+    }
+
     private boolean isOnCurrentDay() {
         return cluster.getDay().equals(nodeDay);
     }
@@ -296,6 +331,11 @@ final class ClusterNode extends SupervisedProcess {
             removeAllData();
         } else if (isDamaged() && message.contains("is damaged; restart")) {
             RunLog.record(getName(), "stopped: an unsaved entry is damaged");
+        } else if (mayHalt
+                && (message.contains("the replica set is halted")
+                        || failure instanceof RestartRequiredException
+                        || failure instanceof RebuildRequiredException)) {
+            RunLog.record(getName(), "stopped: saved entries were lost");
         } else {
             throw new AssertionError(getName() + " failed: " + failure, failure);
         }

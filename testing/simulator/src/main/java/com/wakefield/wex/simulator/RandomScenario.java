@@ -17,6 +17,8 @@ import java.util.random.RandomGenerator;
  * the fault kinds (swarm testing), because some kinds keep the cluster out of the states in which others do harm.
  */
 final class RandomScenario {
+    private static final int SEEDS_PER_RESTORE_SCENARIO = 5;
+
     private final Simulation simulation;
     private final RandomGenerator random;
     private final SimulatedExchange exchange;
@@ -54,6 +56,9 @@ final class RandomScenario {
                 earlierDays.verifyPastJournals();
             }
         });
+        if (seed % SEEDS_PER_RESTORE_SCENARIO == 0) {
+            RestoreScenario.runSeed(seed, log);
+        }
     }
 
     private void runPhases() {

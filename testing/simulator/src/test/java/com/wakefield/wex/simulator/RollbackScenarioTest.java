@@ -28,6 +28,42 @@ class RollbackScenarioTest {
         assertHaltAfterRollback(NodeKind.PUBLISHER, true);
     }
 
+    @Test
+    void shouldRebuildABlockLevelCloneOfAPublisherThatHasRunInACopy() {
+        try (Simulation simulation = new Simulation(1);
+                Simulation copySimulation = new Simulation(2)) {
+            SimulatedCluster cluster = new SimulatedCluster(simulation, ScriptedScenario.createParameters(true));
+            SimulatedCluster copy = new SimulatedCluster(copySimulation, ScriptedScenario.createParameters(true));
+            runNodes(cluster);
+            for (int index = 0; index < 3; index++) {
+                copy.getReplicas(0)
+                        .get(index)
+                        .restoreMachine(cluster.getReplicas(0).get(index).createMachineImage());
+            }
+            runNodes(copy);
+            appendEmptyEntries(copy.getReplicas(0));
+            runNodes(copy);
+            ClusterNode publisher = cluster.getNodes(NodeKind.PUBLISHER).get(0);
+            SimulatedDisk clone = copy.getNodes(NodeKind.PUBLISHER).get(0).getDisk();
+            assertThat(clone.listFiles()).contains("checkpoint", "directory-id");
+            publisher.crash();
+            publisher.getDisk().wipe();
+            // A link has the same file ID, as the file in a clone does.
+            clone.listFiles().forEach(name -> clone.tryLink(name, publisher.getDisk()));
+
+            runNodes(cluster);
+            runNodes(cluster);
+
+            assertThat(cluster.getNodes()).allMatch(ClusterNode::isReady);
+        }
+    }
+
+    private static void runNodes(SimulatedCluster cluster) {
+        cluster.getNodes().forEach(ClusterNode::leaveFaultModel);
+        cluster.getNodes().forEach(ClusterNode::start);
+        cluster.getSimulation().runFor(Duration.ofSeconds(3));
+    }
+
     private static void appendEmptyEntries(List<ClusterNode> replicas) {
         replicas.forEach(replica -> replica.runOnNode(node -> {
             if (node.getRole() == Node.Role.PRIMARY) {

@@ -3,6 +3,7 @@ package com.wakefield.wex.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.client.SessionOptions;
+import com.wakefield.wex.client.StreamPosition;
 import com.wakefield.wex.client.TradingSession;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.ClusterConfig;
@@ -10,12 +11,12 @@ import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
 import com.wakefield.wex.replication.log.SegmentHeader;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import com.wakefield.wex.transport.system.SystemPlatform;
@@ -50,6 +51,7 @@ class RecoverPartitionIT extends SystemTestBase {
     private final List<Long> matchIds = new ArrayList<>();
     private long lastOrderId;
     private int backupReportCount;
+    private List<StreamPosition> lostPositions = List.of();
 
     @AfterEach
     void closeLoop() {
@@ -114,10 +116,8 @@ class RecoverPartitionIT extends SystemTestBase {
         runWex("order enter --dir D --session 2 sell 100 ACME 9.00");
         killNodes(findNodes(hasField("kind", "replica").negate()));
         restoreDataDirectories(backupPosition);
-        List<WexProcess> replicas = Stream.of("replica-0-0", "replica-0-1", "replica-0-2")
-                .map(name -> startWex("node --dir D --name " + name))
-                .toList();
-        replicas.get(0).waitWhileRunning(() -> replicas.get(0).readErrors().contains("cannot elect a primary"));
+
+        startWex("cluster start --dir D").expectFailure("cannot elect a primary");
 
         assertThat(runWex(RECOVER)).containsPattern("positions " + backupPosition + " to .* recorded as saved");
         runWex(RECOVER + " --confirm 1:replica-0-0:" + backupPosition);
@@ -138,13 +138,20 @@ class RecoverPartitionIT extends SystemTestBase {
     }
 
     @Test
-    @ExpectedFailure(bug = 364, message = "the notice to a session that has lost reports")
     void shouldNameALostReportWhoseNumberAKeptReportHasUsedAgain() throws IOException {
         keepOrderAfterRestore("order enter --dir D --session 1 buy 7 ACME 8.00");
+        reports.clear();
 
-        assertThat(runWex("order reports --dir D --session 1"))
-                .as("the notice to a session that has lost reports")
-                .containsPattern("last_surviving_report=" + backupReportCount + "\\b");
+        try (EventLoop nextLoop = new EventLoop(new SystemPlatform())) {
+            TradingSession member = new TradingSession(nextLoop, createOptions(lostPositions), this::recordReport);
+            WexProcess.waitUntil("the replay", () -> {
+                nextLoop.runOnce(0);
+                return member.isCaughtUp();
+            });
+        }
+
+        assertThat(reports.get(0)).isEqualTo("NOTICE after " + backupReportCount);
+        assertThat(reports.get(1)).startsWith("ACCEPTED ");
     }
 
     /**
@@ -161,6 +168,7 @@ class RecoverPartitionIT extends SystemTestBase {
         while (!Files.exists(workingDirectory.resolve("D/data/publisher-0-0/checkpoint"))) {
             buy(member, "9.00");
         }
+        lostPositions = member.getStreamPositions();
         loop.close();
         killNodes(findNodes(hasField("kind", "replica").negate()));
         truncateAllJournals(backupPosition);
@@ -178,10 +186,10 @@ class RecoverPartitionIT extends SystemTestBase {
         startWex("node --dir D --name publisher-0-0");
         waitForNodes(3, hasField("kind", "replica").and(hasField("role", "down")));
         String report = runWex(RECOVER);
-        Matcher offer = Pattern.compile("(?s)went on to save the entries up to position (\\d+) .* --confirm (\\S+:)")
+        Matcher offer = Pattern.compile("(?s)was saved after that loss.* --confirm (\\S+)")
                 .matcher(report);
         assertThat(offer.find()).as(report).isTrue();
-        runWex(RECOVER + " --confirm " + offer.group(2) + offer.group(1));
+        runWex(RECOVER + " --confirm " + offer.group(1) + " --keep-tail");
         return report;
     }
 
@@ -203,12 +211,17 @@ class RecoverPartitionIT extends SystemTestBase {
     }
 
     private TradingSession logIn() {
+        return new TradingSession(loop, createOptions(List.of()), this::recordReport);
+    }
+
+    private SessionOptions createOptions(List<StreamPosition> positions) {
         ClusterConfig config = loadClusterConfig();
-        SessionOptions options = new SessionOptions(
+        return new SessionOptions(
                 List.of(config.getNodes(NodeKind.GATEWAY).get(0).getEndpoint(Service.ORDER)),
                 config.getAccounts(AccessProtocol.NATIVE).get(0).credentials(),
-                config.tradingDay());
-        return new TradingSession(loop, options, this::recordReport);
+                config.tradingDay(),
+                ReplayStart.START_OF_DAY,
+                positions);
     }
 
     private void recordReport(ReportDecoder report) {

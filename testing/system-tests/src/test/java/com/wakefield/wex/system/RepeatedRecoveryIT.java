@@ -14,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 
@@ -152,7 +151,8 @@ class RepeatedRecoveryIT extends SystemTestBase {
         createCluster(OPTIONS);
         Path savedEnd = workingDirectory.resolve("D/data/replica-0-2/saved-end");
         runWex(ORDER);
-        waitForJournalInput("enter session=1");
+        runWex("order enter --dir D --session 2 sell 40 ACME 10");
+        waitForJournalInput("enter session=2");
         killNodes(findNodes(hasField("kind", "gateway")));
         // The survivor must not see an election between the kills.
         List<JsonNode> replicas = findNodes(hasField("kind", "replica"));
@@ -168,14 +168,11 @@ class RepeatedRecoveryIT extends SystemTestBase {
             file.write(LogRecord.HEADER_LENGTH);
         }
         Files.delete(savedEnd.resolveSibling("epoch"));
-        String position = Pattern.compile("position (\\d+) may be saved too")
-                .matcher(runWex(RECOVER))
-                .results()
-                .findFirst()
-                .orElseThrow()
-                .group(1);
+        assertThat(runWex(RECOVER)).containsPattern("Fills in that tail: 2\\n.*MATCH_ID.*\\n.* ACME +buy +40 +10.00");
+        String confirmation = RECOVER + " --data-root D/data --confirm " + readProposal();
+        startWex(confirmation).expectFailure("add --keep-tail or --void-tail");
 
-        runWex(RECOVER + " --data-root D/data --confirm 1:replica-0-2:" + position);
+        runWex(confirmation + " --keep-tail");
         runWex("admin replace --dir D replica-0-0 --new-host 127.0.0.2");
         runWex("admin replace --dir D replica-0-1 --new-host 127.0.0.3");
         runWex("cluster start --dir D");

@@ -4,6 +4,7 @@ import com.wakefield.wex.matching.MarketState;
 import com.wakefield.wex.matching.OrderBook;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.PartitionRules;
+import com.wakefield.wex.protocol.Recoveries;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -27,6 +28,7 @@ public final class SnapshotCodec {
                 new Entry(2, new MassCancelsSection(state)),
                 new Entry(2, new RestrictionsSection(state)),
                 new Entry(3, new LimitsSection(state)),
+                new Entry(5, new RecoverySection(state)),
                 new Entry(5, new MemberNamesSection(state)));
     }
 
@@ -58,6 +60,7 @@ public final class SnapshotCodec {
                 new PartitionRules(rulesVersion, input.readInt(), PartitionRules.UNLIMITED, PartitionRules.UNLIMITED);
         state.exchangeOrderCount = input.readLong();
         state.matchCount = input.readLong();
+        state.recoveryNumber = Recoveries.getRecoveryNumber(state.exchangeOrderCount);
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             state.findOrAddBook(input.readLong(), input.readInt()).readCounters(input);
         }

@@ -11,13 +11,14 @@ import com.wakefield.wex.protocol.codec.JournalQueryDecoder;
 import com.wakefield.wex.protocol.codec.LinkProbeDecoder;
 import com.wakefield.wex.protocol.codec.LinkProbeReplyEncoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
-import com.wakefield.wex.protocol.codec.ReplicaStatusEncoder;
 import com.wakefield.wex.protocol.codec.SavedEntriesEncoder;
 import com.wakefield.wex.protocol.codec.SnapshotRequestDecoder;
 import com.wakefield.wex.protocol.codec.SubscribeJournalDecoder;
 import com.wakefield.wex.protocol.codec.SubscribeOutputDecoder;
 import com.wakefield.wex.protocol.codec.WatchSavedPositionDecoder;
+import com.wakefield.wex.protocol.history.HistoryIds;
 import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.replication.SavedEntry;
 import com.wakefield.wex.replication.log.CachedLog;
 import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.replication.log.OutputLog;
@@ -124,11 +125,7 @@ public final class FollowerServer {
     }
 
     private void sendStatus(Connection connection) {
-        connection
-                .append(new ReplicaStatusEncoder())
-                .epoch(replica.getServingEpoch())
-                .tradingDay(tradingDay)
-                .role(replica.getServingRole());
+        replica.appendStatus(connection).tradingDay(tradingDay);
     }
 
     private final class FollowerLink implements ConnectionHandler {
@@ -144,11 +141,9 @@ public final class FollowerServer {
         @Override
         public void onFrame(Connection source, Frame frame) {
             switch (frame.getType()) {
-                case SubscribeJournalDecoder.TEMPLATE_ID ->
-                    subscribeJournal(frame.decode(new SubscribeJournalDecoder()));
+                case SubscribeJournalDecoder.TEMPLATE_ID -> subscribeJournal(frame);
                 case SubscribeOutputDecoder.TEMPLATE_ID -> subscribeOutput(frame.decode(new SubscribeOutputDecoder()));
-                case WatchSavedPositionDecoder.TEMPLATE_ID ->
-                    watchPosition(frame.decode(new WatchSavedPositionDecoder()));
+                case WatchSavedPositionDecoder.TEMPLATE_ID -> watchPosition(frame);
                 case LinkProbeDecoder.TEMPLATE_ID -> LinkProber.answerProbe(loop, connection, probeReplyEncoder);
                 case EnableCompressionDecoder.TEMPLATE_ID -> compressed = true;
                 case JournalQueryDecoder.TEMPLATE_ID -> sendJournalInfo();
@@ -163,15 +158,17 @@ public final class FollowerServer {
             links.remove(this);
         }
 
-        private void subscribeJournal(SubscribeJournalDecoder subscription) {
+        private void subscribeJournal(Frame frame) {
+            SubscribeJournalDecoder subscription = frame.decode(new SubscribeJournalDecoder());
             LogStream started =
                     startStream(replica.getJournalLog(), subscription.position(), replica::getSavedPosition);
             if (subscription.seenEpoch() == 0) {
                 started.markPositionUnverified();
             } else {
-                replica.verifySeenEntry(
-                        new JournalEnd(subscription.seenEpoch(), subscription.position()),
-                        subscription.seenEpochChecksum());
+                replica.verifySeenEntry(new SavedEntry(
+                        subscription.seenEpoch(),
+                        subscription.position(),
+                        HistoryIds.decodePayload(frame, subscription)));
             }
         }
 
@@ -194,8 +191,10 @@ public final class FollowerServer {
             return stream;
         }
 
-        private void watchPosition(WatchSavedPositionDecoder watch) {
-            replica.verifySeenEntry(new JournalEnd(watch.seenEpoch(), watch.seenPosition()), watch.seenEpochChecksum());
+        private void watchPosition(Frame frame) {
+            WatchSavedPositionDecoder watch = frame.decode(new WatchSavedPositionDecoder());
+            replica.verifyStoredEntry(
+                    new SavedEntry(watch.seenEpoch(), watch.seenPosition(), HistoryIds.decodePayload(frame, watch)));
             watchesPosition = true;
             sendSavedPosition(connection);
         }

@@ -17,8 +17,8 @@ import com.wakefield.wex.protocol.codec.ReplicaStatusDecoder;
 import com.wakefield.wex.protocol.codec.SavedEntriesDecoder;
 import com.wakefield.wex.protocol.codec.SubscribeJournalEncoder;
 import com.wakefield.wex.protocol.codec.WatchSavedPositionEncoder;
+import com.wakefield.wex.protocol.history.HistoryIds;
 import com.wakefield.wex.replication.SavedEntry;
-import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.ConnectionOptions;
@@ -28,6 +28,7 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -96,7 +97,7 @@ public final class JournalFollower {
     private int choiceIndex;
     private long highestEpoch;
     private long seenEpoch;
-    private int seenEpochChecksum;
+    private List<Long> historyIds;
     private long position;
     private long lastProgressNs;
     private long confirmedUntilNs;
@@ -117,6 +118,7 @@ public final class JournalFollower {
         this.compressor = options.compressed() ? new BatchCompressor() : null;
         this.listener = listener;
         this.start = start;
+        this.historyIds = start.historyIds();
         this.earlierSeenEntry = earlierSeenEntry;
         this.onStartMismatch = onStartMismatch;
         this.position = start.position() - start.entryLength();
@@ -129,7 +131,7 @@ public final class JournalFollower {
     }
 
     public SavedEntry getSeenEntry() {
-        return new SavedEntry(new JournalEnd(seenEpoch, isStartVerified() ? position : 0), seenEpochChecksum);
+        return new SavedEntry(seenEpoch, isStartVerified() ? position : 0, historyIds);
     }
 
     /** Like {@link #getSeenEntry}, but includes what an earlier process has seen. */
@@ -207,12 +209,12 @@ public final class JournalFollower {
         LOG.info("{}: following {} ({}) from position {}", name, link.replicaName, link.role, position);
         source = link;
         lastProgressNs = loop.getNowNs();
+        DirectBuffer ids = HistoryIds.encodePayload(historyIds);
         link.connector
                 .getConnection()
-                .append(new SubscribeJournalEncoder())
+                .append(new SubscribeJournalEncoder(), ids, 0, ids.capacity())
                 .epoch(Math.max(highestEpoch, seenEpoch))
                 .seenEpoch(seenEpoch)
-                .seenEpochChecksum(seenEpochChecksum)
                 .position(position);
     }
 
@@ -246,13 +248,13 @@ public final class JournalFollower {
                 throw new ProtocolException("SavedEntries does not have a whole entry for position " + position);
             }
             boolean precedesStart = !isStartVerified();
-            if (precedesStart && !start.equals(JournalCursor.createAfter(entry))) {
-                rejectStart();
+            if (precedesStart && !start.equals(JournalCursor.createAfter(entry, historyIds))) {
+                rejectStart(link);
                 return;
             }
             position = entry.getEndPosition();
             if (entry.getEpoch() != seenEpoch && !precedesStart) {
-                seenEpochChecksum = entry.getChecksum();
+                historyIds = HistoryIds.addIfStartedBy(historyIds, entry);
             }
             seenEpoch = entry.getEpoch();
             lastProgressNs = loop.getNowNs();
@@ -269,7 +271,7 @@ public final class JournalFollower {
             link.missingStartDeadlineNs =
                     Math.min(link.missingStartDeadlineNs, loop.getNowNs() + MISSING_START_TIMEOUT_NS);
         } else {
-            rejectStart();
+            rejectStart(link);
             return;
         }
         // A replica that is behind this follower cannot confirm that there are no newer entries.
@@ -279,9 +281,11 @@ public final class JournalFollower {
         updateCurrent();
     }
 
-    private void rejectStart() {
-        // The set halts unless a recovery has voided the entry, and until then the checkpoint is the only evidence.
+    private void rejectStart(ReplicaLink link) {
+        // The set halts unless a recovery has voided the entry or it is from a copy of the cluster. Until then
+        // the checkpoint is the only evidence.
         if (earlierSeenEntry.end().lastEpoch() > 0
+                && !HistoryIds.isContinuedBy(link.historyIds, earlierSeenEntry.historyIds())
                 && Recoveries.getRecoveryNumber(highestEpoch)
                         <= Recoveries.getRecoveryNumber(earlierSeenEntry.end().lastEpoch())) {
             dropSource();
@@ -295,6 +299,7 @@ public final class JournalFollower {
         private final String replicaName;
         private final Connector connector;
         private ReplicaRole role = ReplicaRole.RECOVERING;
+        private List<Long> historyIds = List.of();
         private long epoch;
         private long savedPosition;
         private long missingStartDeadlineNs = Long.MAX_VALUE;
@@ -340,11 +345,11 @@ public final class JournalFollower {
             if (compressor != null) {
                 connection.append(new EnableCompressionEncoder());
             }
+            DirectBuffer ids = HistoryIds.encodePayload(earlierSeenEntry.historyIds());
             connection
-                    .append(new WatchSavedPositionEncoder())
+                    .append(new WatchSavedPositionEncoder(), ids, 0, ids.capacity())
                     .seenEpoch(earlierSeenEntry.end().lastEpoch())
-                    .seenPosition(earlierSeenEntry.end().position())
-                    .seenEpochChecksum(earlierSeenEntry.epochChecksum());
+                    .seenPosition(earlierSeenEntry.end().position());
         }
 
         @Override
@@ -354,7 +359,9 @@ public final class JournalFollower {
             } else if (frame.getType() == CompressedEntriesDecoder.TEMPLATE_ID && compressor != null) {
                 onEntries(this, compressor.decompressFrame(frame));
             } else if (frame.getType() == ReplicaStatusDecoder.TEMPLATE_ID) {
-                onStatus(frame.decode(new ReplicaStatusDecoder()));
+                ReplicaStatusDecoder status = frame.decode(new ReplicaStatusDecoder());
+                historyIds = HistoryIds.decodePayload(frame, status);
+                onStatus(status);
             } else if (frame.getType() == LinkProbeReplyDecoder.TEMPLATE_ID) {
                 awaitsProbeReply = false;
                 answeredProbeNs = sentProbeNs;
@@ -368,7 +375,7 @@ public final class JournalFollower {
             role = ReplicaRole.RECOVERING;
             if (this == source && !isStartVerified() && reason == DisconnectReason.PROTOCOL_ERROR) {
                 // No entry starts at the position.
-                rejectStart();
+                rejectStart(this);
             } else if (this == source) {
                 LOG.info("{}: lost {}: {}", name, replicaName, message);
                 source = null;

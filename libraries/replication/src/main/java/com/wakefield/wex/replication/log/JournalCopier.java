@@ -10,11 +10,19 @@ import org.agrona.DirectBuffer;
 public final class JournalCopier implements AutoCloseable {
     private final LogSizes sizes;
     private final SegmentFiles targetFiles;
-    private final JournalIndex index = new JournalIndex();
+    private final JournalIndex index;
+    private final long startPosition;
     private final RecordBuffer batch = new RecordBuffer(RecordBuffer.BATCH_LENGTH + LogRecord.MAX_LENGTH);
     private int batchLength;
 
     public JournalCopier(Disk target, LogSizes sizes) {
+        this(target, sizes, new JournalIndex());
+    }
+
+    /** Continues the journal in {@code target}, which {@code index} describes. */
+    public JournalCopier(Disk target, LogSizes sizes, JournalIndex index) {
+        this.index = index;
+        this.startPosition = index.getEndPosition();
         this.sizes = sizes;
         this.targetFiles = new SegmentFiles(target, LogKind.JOURNAL, sizes);
     }
@@ -34,7 +42,7 @@ public final class JournalCopier implements AutoCloseable {
         }
     }
 
-    /** Adds an entry that holds the frame {@code input}. */
+    /** Adds an entry that holds the frames in {@code input}. */
     public void appendEntry(long epoch, long wallClockNs, DirectBuffer input) {
         batch.getBuffer().putBytes(batchLength + LogRecord.HEADER_LENGTH, input, 0, input.capacity());
         LogRecord entry = batch.seal(
@@ -54,7 +62,7 @@ public final class JournalCopier implements AutoCloseable {
     public void close() {
         try (targetFiles) {
             writeBatch();
-            targetFiles.sync(0, index.getEndPosition());
+            targetFiles.sync(startPosition, index.getEndPosition());
         }
     }
 

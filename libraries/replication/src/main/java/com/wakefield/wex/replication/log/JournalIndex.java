@@ -1,6 +1,7 @@
 package com.wakefield.wex.replication.log;
 
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.history.HistoryChain;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -10,26 +11,29 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /**
- * What is known of a journal without reading it: where and with which checksum each epoch starts, where it ends, and
- * its last checksum.
+ * What is known of a journal without reading it: its histories, where and with which checksum each epoch starts, where
+ * it ends, and its last checksum.
  */
 public final class JournalIndex {
     public static final int UNKNOWN_CHECKSUM = 0;
 
     private final TreeMap<Long, Long> startPositionsByEpoch = new TreeMap<>();
     private final Map<Long, Integer> firstChecksumsByEpoch = new HashMap<>();
+    private HistoryChain historyChain = HistoryChain.EMPTY;
     private long lastEpoch;
     private long lastEpochPosition;
     private long endPosition;
     private int lastChecksum;
 
-    public static JournalIndex readFrom(DataInput input, boolean hasFirstChecksums) throws IOException {
+    public static JournalIndex readFrom(DataInput input, boolean hasFirstChecksums, boolean hasHistories)
+            throws IOException {
         JournalIndex index = new JournalIndex();
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             index.addEpoch(input.readLong(), input.readLong(), hasFirstChecksums ? input.readInt() : UNKNOWN_CHECKSUM);
         }
         index.endPosition = input.readLong();
         index.lastChecksum = input.readInt();
+        index.historyChain = hasHistories ? HistoryChain.readFrom(input) : HistoryChain.EMPTY;
         return index;
     }
 
@@ -42,6 +46,11 @@ public final class JournalIndex {
         }
         output.writeLong(endPosition);
         output.writeInt(lastChecksum);
+        historyChain.writeTo(output);
+    }
+
+    public HistoryChain getHistoryChain() {
+        return historyChain;
     }
 
     /** Returns the checksum of the first entry of {@code epoch}, or {@link #UNKNOWN_CHECKSUM}. */
@@ -117,6 +126,7 @@ public final class JournalIndex {
         FormatVersions.checkRecord(entry);
         if (entry.getEpoch() != lastEpoch) {
             addEpoch(entry.getEpoch(), endPosition, entry.getChecksum());
+            historyChain = historyChain.addIfStartedBy(entry);
         }
         endPosition = entry.getEndPosition();
         lastChecksum = entry.getChecksum();
@@ -131,6 +141,7 @@ public final class JournalIndex {
     void removeFrom(LogRecord entry) {
         endPosition = entry.getPosition();
         lastChecksum = entry.getPreviousChecksum();
+        historyChain = historyChain.truncate(endPosition);
         startPositionsByEpoch.values().removeIf(position -> position >= endPosition);
         firstChecksumsByEpoch.keySet().retainAll(startPositionsByEpoch.keySet());
         lastEpoch = startPositionsByEpoch.isEmpty() ? 0 : startPositionsByEpoch.lastKey();

@@ -59,7 +59,10 @@ public final class LogWriter implements AutoCloseable {
                     "cannot read back position " + compressionJob.getRecordPosition() + " in " + directory.getDisk());
         }
         directory.recordTransition(compressionJob.getSegmentPosition());
-        directory.getDisk().delete(directory.getRawName(compressionJob.getSegmentPosition()));
+        String rawName = directory.getRawName(compressionJob.getSegmentPosition());
+        // A batch that ends with the segment has opened no later one.
+        directory.getCurrentSegment().releaseFile(rawName);
+        directory.getDisk().delete(rawName);
         compressionJob = compressionJob.createSuccessor();
     }
 }

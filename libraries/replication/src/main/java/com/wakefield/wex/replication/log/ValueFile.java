@@ -10,12 +10,14 @@ import java.util.zip.CRC32C;
 /**
  * A few numbers in a file that fits one disk sector, so that overwriting it is atomic: a CRC-32C, the format version,
  * and the values, all big-endian. A missing, damaged or unreadable file reads as zeros, like an empty disk. So do
- * values after those that the file has.
+ * values after those that the file has. A file that grows could lose its old values in a power loss, so each write
+ * fills the sector.
  */
 public final class ValueFile implements AutoCloseable {
     private static final int FORMAT_VERSION = 1;
     private static final int SECTOR_LENGTH = 512;
     private static final int HEADER_LENGTH = 2 * Integer.BYTES;
+    private static final int MAX_VALUE_COUNT = (SECTOR_LENGTH - HEADER_LENGTH) / Long.BYTES;
 
     private final Disk disk;
     private final String name;
@@ -24,6 +26,7 @@ public final class ValueFile implements AutoCloseable {
     public ValueFile(Disk disk, String name) {
         this.disk = disk;
         this.name = name;
+        padEarlierFile(disk, name);
         file = disk.open(name);
         if (isDamaged(disk, name)) {
             // A part of an unreadable page cannot be overwritten.
@@ -49,15 +52,7 @@ public final class ValueFile implements AutoCloseable {
     }
 
     public void write(long... values) {
-        ByteBuffer bytes = ByteBuffer.allocate(HEADER_LENGTH + values.length * Long.BYTES);
-        bytes.putInt(Integer.BYTES, FORMAT_VERSION)
-                .position(HEADER_LENGTH)
-                .asLongBuffer()
-                .put(values);
-        file.write(bytes.putInt(0, computeChecksum(bytes)).clear(), 0);
-        if (file.getSize() > bytes.capacity()) {
-            file.truncate(bytes.capacity());
-        }
+        file.write(encodeValues(values), 0);
     }
 
     /** Throws a {@link DataDeletedException} if the file has been deleted or replaced. */
@@ -74,6 +69,28 @@ public final class ValueFile implements AutoCloseable {
     @Override
     public void close() {
         file.close();
+    }
+
+    /** Earlier releases wrote only as many bytes as they had values. */
+    private static void padEarlierFile(Disk disk, String name) {
+        ByteBuffer bytes = readBytes(disk, name);
+        if (isIntact(bytes) && bytes.limit() < SECTOR_LENGTH) {
+            String temporaryName = name + ".tmp";
+            try (DiskFile padded = disk.open(temporaryName)) {
+                padded.write(encodeValues(read(disk, name, MAX_VALUE_COUNT)), 0);
+                padded.sync();
+            }
+            disk.rename(temporaryName, name);
+        }
+    }
+
+    private static ByteBuffer encodeValues(long[] values) {
+        ByteBuffer bytes = ByteBuffer.allocate(SECTOR_LENGTH);
+        bytes.putInt(Integer.BYTES, FORMAT_VERSION)
+                .position(HEADER_LENGTH)
+                .asLongBuffer()
+                .put(values);
+        return bytes.putInt(0, computeChecksum(bytes)).clear();
     }
 
     private static ByteBuffer readBytes(Disk disk, String name) {

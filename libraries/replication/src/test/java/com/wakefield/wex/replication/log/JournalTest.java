@@ -245,7 +245,7 @@ class JournalTest {
             file.write(1, 2, 3);
         }
         disk.flipBit("values", 7, 3);
-        rewriteChecksum("values", 0, 32, ByteOrder.BIG_ENDIAN);
+        rewriteChecksum("values", 0, 512, ByteOrder.BIG_ENDIAN);
 
         assertThatThrownBy(() -> ValueFile.read(disk, "values", 2)).hasMessageContaining("values has format version 9");
     }

@@ -17,6 +17,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -39,10 +40,7 @@ public final class FileSystemDisk implements DiskTree {
         this.directory = directory;
         this.pageCache = pageCache;
         try {
-            // Before Java 20, createDirectories can refuse a symbolic link to a directory.
-            if (!Files.isDirectory(directory)) {
-                Files.createDirectories(directory);
-            }
+            createSyncedDirectory(directory);
         } catch (IOException e) {
             throw describeFailure("create", directory, e);
         }
@@ -177,8 +175,8 @@ public final class FileSystemDisk implements DiskTree {
 
     @Override
     public void syncDirectory() {
-        try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
-            channel.force(true);
+        try {
+            syncPath(directory);
         } catch (IOException e) {
             throw describeFailure("sync", directory, e);
         }
@@ -228,6 +226,26 @@ public final class FileSystemDisk implements DiskTree {
             return Optional.empty();
         } catch (IOException e) {
             throw describeFailure("read the attributes of", path, e);
+        }
+    }
+
+    /**
+     * Creates {@code path} and its missing parents. An unsynced directory can vanish in a power loss, with its synced
+     * files.
+     */
+    public static void createSyncedDirectory(Path path) throws IOException {
+        // Before Java 20, createDirectories can refuse a symbolic link to a directory.
+        if (!Files.isDirectory(path)) {
+            Path parent = Objects.requireNonNull(path.toAbsolutePath().getParent());
+            createSyncedDirectory(parent);
+            Files.createDirectories(path);
+            syncPath(parent);
+        }
+    }
+
+    private static void syncPath(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            channel.force(true);
         }
     }
 

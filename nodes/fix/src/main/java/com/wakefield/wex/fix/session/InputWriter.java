@@ -18,6 +18,7 @@ import com.wakefield.wex.protocol.codec.FixReplayedInputEncoder;
 import com.wakefield.wex.protocol.codec.FixReportInputEncoder;
 import com.wakefield.wex.protocol.codec.FixRestrictInputEncoder;
 import com.wakefield.wex.protocol.codec.FixRouteInputEncoder;
+import com.wakefield.wex.protocol.codec.FixSegmentsInputEncoder;
 import com.wakefield.wex.protocol.codec.FixSessionInputEncoder;
 import com.wakefield.wex.protocol.codec.FixStartDayInputEncoder;
 import com.wakefield.wex.protocol.codec.FixUpgradeInputEncoder;
@@ -133,6 +134,15 @@ final class InputWriter {
     void appendSessionInput(int session, long nextInboundSeqNum, @Nullable Frame message) {
         startInput(new FixSessionInputEncoder(), message).session(session).nextInboundSeqNum(nextInboundSeqNum);
         appendInput(buffer);
+    }
+
+    void appendSegments(int session, Frame segments) {
+        byte[] payload = new byte[segments.getLength()];
+        segments.getBuffer().getBytes(segments.getOffset(), payload);
+        FixSegmentsInputEncoder input = new FixSegmentsInputEncoder();
+        UnsafeBuffer encoded = Frame.allocate(input, payload);
+        input.session(session);
+        appendInput(encoded);
     }
 
     void appendReport(int session, Frame report) {

@@ -27,6 +27,7 @@ import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
+import com.wakefield.wex.protocol.codec.StreamSegmentsDecoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.ConnectionOptions;
@@ -255,6 +256,7 @@ final class NativeLink implements ConnectionHandler {
                 replayEndsByPartition[stream.partition()] = stream.lastReportSequence();
                 advanceReplay(stream.partition(), stream.nextReportSequence() - 1);
             }
+            case StreamSegmentsDecoder.TEMPLATE_ID -> server.getInputs().appendSegments(account.session(), frame);
             case LinkProbeReplyDecoder.TEMPLATE_ID -> {
                 LinkProbeReplyDecoder reply = frame.decode(new LinkProbeReplyDecoder());
                 requireNonNull(prober).onReply(reply.timeNs(), reply.maxQueuedNs(), source.getArrivalNs());

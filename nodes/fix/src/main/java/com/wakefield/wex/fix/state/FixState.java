@@ -25,10 +25,12 @@ import com.wakefield.wex.protocol.codec.FixReportInputDecoder;
 import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;
 import com.wakefield.wex.protocol.codec.FixRestrictInputDecoder;
 import com.wakefield.wex.protocol.codec.FixRouteInputDecoder;
+import com.wakefield.wex.protocol.codec.FixSegmentsInputDecoder;
 import com.wakefield.wex.protocol.codec.FixSessionInputDecoder;
 import com.wakefield.wex.protocol.codec.FixSessionMessageDecoder;
 import com.wakefield.wex.protocol.codec.FixStartDayInputDecoder;
 import com.wakefield.wex.protocol.codec.FixUpgradeInputDecoder;
+import com.wakefield.wex.protocol.codec.HistoryInputDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.replication.StateMachine;
@@ -242,6 +244,8 @@ public final class FixState implements StateMachine {
                 onReport(
                         input.decode(reportInput).session(),
                         wrapPayload(input, reportInput).decode(report));
+            case FixSegmentsInputDecoder.TEMPLATE_ID -> onSegments(input);
+            case HistoryInputDecoder.TEMPLATE_ID -> {}
             case FixAliasInputDecoder.TEMPLATE_ID -> {
                 FixAliasInputDecoder alias = input.decode(new FixAliasInputDecoder());
                 SessionState session = selectSession(alias.session());
@@ -308,6 +312,11 @@ public final class FixState implements StateMachine {
         }
     }
 
+    private void onSegments(Frame input) {
+        FixSegmentsInputDecoder segments = input.decode(new FixSegmentsInputDecoder());
+        selectSession(segments.session()).onSegments(wrapPayload(input, segments));
+    }
+
     private Frame wrapPayload(Frame input, MessageDecoderFlyweight decoder) {
         return payloadFrame.setVersion(input.getVersion()).wrap(input.getBuffer(), input.getPayloadOffset(decoder));
     }
@@ -330,7 +339,10 @@ public final class FixState implements StateMachine {
         } else {
             reports.onReport(selectSession(payload.session()), payload);
             reports.copyReport(source, selectSession(receiver), payload);
+            source.adoptHistory(selectSession(receiver), payload);
         }
+        SessionState session = selectSession(receiver);
+        session.adoptHistory(session, payload);
     }
 
     private void onUpgrade(FixFormat newFormat) {

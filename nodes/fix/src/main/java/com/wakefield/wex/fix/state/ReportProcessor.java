@@ -138,8 +138,7 @@ final class ReportProcessor {
         if (report.reportSequence() <= session.getLastSequence(report)) {
             return false;
         }
-        session.streamPositions.set(
-                report.session(), report.partition(), report.reportSequence(), report.timestampNs());
+        session.streamPositions.set(report.session(), report.partition(), report.reportSequence());
         return true;
     }
 

@@ -2,9 +2,12 @@ package com.wakefield.wex.fix.state;
 
 import com.wakefield.wex.client.StreamPosition;
 import com.wakefield.wex.client.StreamPositions;
+import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
+import com.wakefield.wex.protocol.codec.StreamSegmentsDecoder;
+import com.wakefield.wex.protocol.history.StreamHistory;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -31,6 +34,9 @@ public final class SessionState {
     final DeferredInputs deferredInputs = new DeferredInputs();
     final List<SessionState> dropCopies = new ArrayList<>();
     final StreamPositions streamPositions = new StreamPositions();
+    /** The histories that the newest login was sent. One belongs to a position only once a report has followed it. */
+    private final StreamPositions announcedHistories = new StreamPositions();
+
     /** Up to where a drop copy reads reports that it has already sent, after a recovery or an upgrade. */
     final StreamPositions rereadEnds = new StreamPositions();
     /** Up to where a drop copy of an earlier format lacks reports, because they preceded its creation. */
@@ -180,6 +186,22 @@ public final class SessionState {
         return streamPositions.get(report.session(), report.partition());
     }
 
+    void onSegments(Frame segments) {
+        StreamSegmentsDecoder stream = segments.decode(new StreamSegmentsDecoder());
+        announcedHistories.set(stream.session(), stream.partition(), 0);
+        announcedHistories.setHistory(segments);
+    }
+
+    /** Call this after applying {@code report}, which the login of {@code receiver} has delivered. */
+    void adoptHistory(SessionState receiver, ReportDecoder report) {
+        if (report.reportSequence() == getLastSequence(report)) {
+            streamPositions.setHistory(
+                    report.session(),
+                    report.partition(),
+                    receiver.announcedHistories.getHistory(report.session(), report.partition()));
+        }
+    }
+
     boolean isReread(ReportDecoder report) {
         return report.reportSequence() <= rereadEnds.get(report.session(), report.partition())
                 && report.reportSequence() > missedEnds.get(report.session(), report.partition());
@@ -234,6 +256,7 @@ public final class SessionState {
         pendingRequests.writeTo(output);
         messageStore.writeTo(output);
         writePositions(streamPositions, output);
+        writePositions(announcedHistories, output);
         writePositions(rereadEnds, output);
         writePositions(missedEnds, output);
         output.writeBoolean(awaitsLogin);
@@ -276,6 +299,7 @@ public final class SessionState {
         pendingRequests.readFrom(input);
         messageStore.readFrom(input);
         readPositions(input, streamPositions);
+        readPositions(input, announcedHistories);
         readPositions(input, rereadEnds);
         readPositions(input, missedEnds);
         awaitsLogin = input.readBoolean();
@@ -311,13 +335,16 @@ public final class SessionState {
             output.writeInt(position.session());
             output.writeInt(position.partition());
             output.writeLong(position.lastReportSequence());
-            output.writeLong(source.getTimestampNs(position.session(), position.partition()));
+            output.writeUTF(position.history());
         }
     }
 
     private static void readPositions(DataInput input, StreamPositions destination) throws IOException {
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            destination.set(input.readInt(), input.readInt(), input.readLong(), input.readLong());
+            int session = input.readInt();
+            int partition = input.readInt();
+            destination.set(session, partition, input.readLong());
+            destination.setHistory(session, partition, StreamHistory.parseText(input.readUTF()));
         }
     }
 }

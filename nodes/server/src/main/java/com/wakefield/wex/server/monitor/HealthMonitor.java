@@ -8,6 +8,7 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.EventRecorder.Kind;
 import com.wakefield.wex.transport.Node;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /** Samples a node's state on its event loop, so that other threads read it without involving the loop. */
 final class HealthMonitor {
@@ -19,6 +20,7 @@ final class HealthMonitor {
     private final Path dataDirectory;
     private volatile Node.Role role = Node.Role.RECOVERING;
     private volatile boolean ready;
+    private volatile Optional<String> error = Optional.empty();
     private volatile long sampleTimeNs;
 
     HealthMonitor(EventLoop loop, String nodeName, Path dataDirectory) {
@@ -34,7 +36,8 @@ final class HealthMonitor {
     /** Returns the last sample. A node whose event loop has stalled is not ready. Any thread may call this. */
     Health getHealth() {
         boolean fresh = loop.getClock().getMonotonicNs() - sampleTimeNs < MAX_SAMPLE_AGE_NS;
-        return new Health(nodeName, ProcessHandle.current().pid(), dataDirectory.toString(), role, ready && fresh);
+        return new Health(
+                nodeName, ProcessHandle.current().pid(), dataDirectory.toString(), role, ready && fresh, error);
     }
 
     private void sampleNode(Node node) {
@@ -45,6 +48,7 @@ final class HealthMonitor {
         }
         role = node.getRole();
         ready = node.isReady();
+        error = node.findError();
         sampleTimeNs = loop.getNowNs();
     }
 }

@@ -12,9 +12,11 @@ import com.wakefield.wex.protocol.codec.ContinueInputDecoder;
 import com.wakefield.wex.protocol.codec.DelistInputDecoder;
 import com.wakefield.wex.protocol.codec.DisconnectInputDecoder;
 import com.wakefield.wex.protocol.codec.HaltInputDecoder;
+import com.wakefield.wex.protocol.codec.HistoryInputDecoder;
 import com.wakefield.wex.protocol.codec.KillSwitchInputDecoder;
 import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
+import com.wakefield.wex.protocol.codec.LoginRenewalInputDecoder;
 import com.wakefield.wex.protocol.codec.MarkInputDecoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
 import com.wakefield.wex.protocol.codec.MemberNameInputDecoder;
@@ -55,6 +57,7 @@ final class ReferenceMarket {
     private final Int2ObjectHashMap<Consumer<Frame>> handlersByType = new Int2ObjectHashMap<>();
     private final Reporter reporter;
     private int lastRecoveryNumber;
+    private int tradingDay;
 
     ReferenceMarket(Reporter reporter) {
         this.reporter = reporter;
@@ -84,6 +87,8 @@ final class ReferenceMarket {
                 command -> setCondition(haltedSymbols, command.symbol(), Booleans.decode(command.halted())));
         addHandler(new DelistInputDecoder(), this::delistSymbol);
         addHandler(new RecoveryInputDecoder(), recovery -> recoverPartition(recovery.recoveryNumber()));
+        addHandler(new HistoryInputDecoder(), unused -> reporter.startIdRange(tradingDay));
+        addHandler(new LoginRenewalInputDecoder(), unused -> {});
         addHandler(new ContinueInputDecoder(), unused -> massCancels.runNextStep());
         addHandler(new LinkProgressInputDecoder(), unused -> {});
         addHandler(new AuditInputDecoder(), unused -> {});
@@ -105,6 +110,7 @@ final class ReferenceMarket {
 
     private void startDay(StartDayInputDecoder day) {
         reporter.setPartition(day.partition());
+        tradingDay = day.tradingDay();
         reporter.rules = PartitionRules.decode(day);
         addHandler(new StartDayInputDecoder(), unused -> {});
     }
@@ -203,7 +209,11 @@ final class ReferenceMarket {
     private void recoverPartition(int number) {
         if (number > lastRecoveryNumber) {
             lastRecoveryNumber = number;
-            reporter.moveIdCounters(number);
+            if (reporter.rules.version() >= 4) {
+                reporter.startIdRange(tradingDay);
+            } else {
+                reporter.moveIdCounters(number);
+            }
             books.forEach(book -> book.recordRecovery(number));
             reporter.findSessions(
                             session -> reporter.rules.version() >= 3 ? session.isJournaled : session.rules != null)

@@ -82,6 +82,12 @@ final class Reporter {
         matchCount = Recoveries.moveCounter(matchCount, recoveryNumber);
     }
 
+    void startIdRange(int tradingDay) {
+        long ordinal = MarketRules.computeIdRangeStart(tradingDay, timestampNs);
+        exchangeOrderCount = Math.max(exchangeOrderCount, ordinal);
+        matchCount = Math.max(matchCount, ordinal);
+    }
+
     long assignExchangeOrderId() {
         return MarketRules.composeExchangeId(partition, ++exchangeOrderCount);
     }

@@ -4,6 +4,7 @@ import static com.wakefield.wex.gateway.TestExchange.ACME;
 import static com.wakefield.wex.gateway.TestExchange.DROP_COPY_SESSION;
 import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
 import static com.wakefield.wex.protocol.codec.ReportType.FILLED;
+import static com.wakefield.wex.protocol.codec.ReportType.NOTICE;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,8 +15,8 @@ import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.SettingsTable;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.Side;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedDisk;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -23,8 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A gateway compares the timestamp of the report from which a stream resumes. */
-class ResumeVerificationTest {
+/** A gateway compares the history of the report from which a stream resumes. */
+class ResumeAfterRestoreTest {
     private static final int REPORTS_PER_BLOCK = 128;
 
     /** A restarted replica loads a snapshot. */
@@ -39,8 +40,8 @@ class ResumeVerificationTest {
     private final TestMember buyer = exchange.logIn(1);
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 3})
-    void shouldEndSessionsWhoseLastReportNumberWasUsedAgain(int fillCount) {
+    @ValueSource(ints = {0, 1, 3})
+    void shouldTellSessionsWhichReportsAreVoidAndDeliverThoseWithTheSameNumbers(int fillCount) {
         TestMember dropCopy = exchange.logIn(DROP_COPY_SESSION);
         List<TestMember> lateMembers = List.of(buyer, dropCopy);
         reuseReportNumbers(lateMembers, fillCount);
@@ -49,25 +50,64 @@ class ResumeVerificationTest {
             member.getProcess().resume();
             exchange.runForMs(3_000);
 
-            assertThat(member.getTerminationCause()).contains("report that does not exist");
-            assertThat(member.getReportTypes()).containsExactly(ACCEPTED, ACCEPTED);
+            assertThat(member.getReportTypes().subList(0, 3)).containsExactly(ACCEPTED, ACCEPTED, NOTICE);
+            assertThat(member.getReports().get(2).previousOrderId()).isOne();
+            assertThat(member.getReportTypes().stream().skip(3))
+                    .containsExactlyElementsOf(Collections.nCopies(fillCount, FILLED));
         }
     }
 
     @Test
-    @ExpectedFailure(bug = 341, message = "the termination cause of the new process")
-    void shouldEndANewProcessWhoseStoredReportNumberWasUsedAgain() {
+    void shouldTellAMemberThatItsFillIsVoidAndNotReuseItsMatchId() {
+        enterOrders(buyer, Side.BUY, 1, 1, 100);
+        TestMember seller = exchange.logIn(2);
+        restoreReplicas(List.of(seller), () -> enterOrders(seller, Side.SELL, 1, 1, 40));
+
+        seller.getProcess().resume();
+        exchange.runForMs(3_000);
+        enterOrders(seller, Side.SELL, 2, 2, 100);
+        exchange.runForMs(100);
+
+        assertThat(seller.getReportTypes()).containsExactly(ACCEPTED, FILLED, NOTICE, ACCEPTED, FILLED);
+        assertThat(seller.getReports().get(2).previousOrderId()).isZero();
+        assertThat(buyer.getReportTypes()).containsExactly(ACCEPTED, FILLED, NOTICE, FILLED);
+        assertThat(buyer.getReports().get(3).matchId())
+                .isGreaterThan(seller.getReports().get(1).matchId());
+    }
+
+    @Test
+    void shouldTellANewProcessThatItsStoredReportIsVoid() {
         reuseReportNumbers(List.of(buyer), 1);
-        List<StreamPosition> positions = buyer.getSession().getStreamPositions();
-        buyer.getProcess().crash();
 
-        TestMember nextRun = exchange.connect(exchange.createOptions(1, ReplayStart.START_OF_DAY, positions));
-        exchange.waitUntil(() -> nextRun.isTerminated() || nextRun.getSession().isCaughtUp());
-        exchange.runForMs(1_000);
+        TestMember nextRun = restartBuyer(buyer.getSession().getStreamPositions());
 
-        assertThat(nextRun.getTerminationCause())
-                .as("the termination cause of the new process")
-                .contains("report that does not exist");
+        assertThat(nextRun.getReportTypes()).containsExactly(NOTICE, FILLED);
+    }
+
+    @Test
+    void shouldRejectEachLoginThatNamesOnlyANumberWhichWasUsedAgain() {
+        reuseReportNumbers(List.of(buyer), 1);
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(restartBuyer(getBuyersNumbers()).getTerminationCause()).contains("report that does not exist");
+        }
+    }
+
+    @Test
+    void shouldAcceptOnlyANumberFromAConnectionThatHasOutlastedAColdStart() {
+        enterOrders(buyer, Side.BUY, 1, 1, 100);
+        exchange.getReplicas(0).forEach(replica -> exchange.getProcess(replica).crash());
+        exchange.getReplicas(0).forEach(exchange::start);
+        exchange.runForMs(3_000);
+        enterOrders(exchange.logIn(2), Side.SELL, 1, 1, 1);
+        exchange.runForMs(100);
+        assertThat(buyer.getDisconnectCount()).isZero();
+        assertThat(buyer.getReportTypes()).containsExactly(ACCEPTED, FILLED);
+
+        TestMember nextRun = restartBuyer(getBuyersNumbers());
+
+        assertThat(nextRun.getSession().isCaughtUp()).isTrue();
+        assertThat(nextRun.getReportTypes()).isEmpty();
     }
 
     @Test
@@ -104,24 +144,43 @@ class ResumeVerificationTest {
         assertThat(buyer.getReportTypes()).hasSize(2 * REPORTS_PER_BLOCK).endsWith(FILLED);
     }
 
+    private List<StreamPosition> getBuyersNumbers() {
+        return buyer.getSession().getStreamPositions().stream()
+                .map(position -> new StreamPosition(
+                        position.session(), position.partition(), position.lastReportSequence(), position.tradingDay()))
+                .toList();
+    }
+
+    private TestMember restartBuyer(List<StreamPosition> positions) {
+        buyer.getProcess().crash();
+        TestMember nextRun = exchange.connect(exchange.createOptions(1, ReplayStart.START_OF_DAY, positions));
+        exchange.waitUntil(() -> nextRun.isTerminated() || nextRun.getSession().isCaughtUp());
+        exchange.runForMs(1_000);
+        return nextRun;
+    }
+
     /** The buyer's report 2 is lost, and its first order fills while {@code lateMembers} are paused. */
     private void reuseReportNumbers(List<TestMember> lateMembers, int fillCount) {
+        enterOrders(buyer, Side.BUY, 1, 1, 100);
+        restoreReplicas(lateMembers, () -> enterOrders(buyer, Side.BUY, 2, 2, 100));
+        enterOrders(exchange.logIn(2), Side.SELL, 1, fillCount, 1);
+    }
+
+    private void restoreReplicas(List<TestMember> lateMembers, Runnable lostAction) {
         List<NodeConfig> replicas = exchange.getReplicas(0);
         List<NodeConfig> nodes = Stream.concat(
                         replicas.stream(), exchange.getConfig().getNodes(NodeKind.GATEWAY).stream())
                 .toList();
-        enterOrders(buyer, Side.BUY, 1, 1, 100);
         exchange.runForMs(100);
         List<SimulatedDisk.Image> images =
                 replicas.stream().map(replica -> getDisk(replica).createImage()).toList();
-        enterOrders(buyer, Side.BUY, 2, 2, 100);
+        lostAction.run();
         exchange.runForMs(100);
         lateMembers.forEach(member -> member.getProcess().pause());
         nodes.forEach(node -> exchange.getProcess(node).crash());
         replicas.forEach(replica -> getDisk(replica).restoreImage(images.get(replicas.indexOf(replica))));
         nodes.forEach(exchange::start);
         exchange.runForMs(3_000);
-        enterOrders(exchange.logIn(2), Side.SELL, 1, fillCount, 1);
     }
 
     /** Returns another member, whose orders have evicted that block from the cache of the output log. */

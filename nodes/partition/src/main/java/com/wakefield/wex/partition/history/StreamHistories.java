@@ -1,0 +1,156 @@
+package com.wakefield.wex.partition.history;
+
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.codec.Reason;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.history.History;
+import com.wakefield.wex.protocol.history.HistoryChain;
+import com.wakefield.wex.protocol.history.StreamHistory;
+import com.wakefield.wex.protocol.history.StreamHistory.Segment;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The replicated {@link StreamHistory} of each session, and the epochs of its last logins. A segment is recorded with
+ * the session's first report in an epoch, so a failover costs no work per session.
+ */
+public final class StreamHistories {
+    private final Map<Integer, SessionRecord> recordsBySession = new TreeMap<>();
+
+    /** The sessions that are known to have a segment of {@link #epoch}. */
+    private final BitSet currentSessions = new BitSet(MarketRules.MAX_SESSION + 1);
+
+    private HistoryChain chain = HistoryChain.EMPTY;
+    private long epoch;
+
+    private static final class SessionRecord {
+        StreamHistory history = StreamHistory.START;
+        long loginToken;
+        long loginEpoch;
+        long previousLoginEpoch;
+    }
+
+    public void onEntry(LogRecord entry) {
+        if (entry.getEpoch() != epoch) {
+            epoch = entry.getEpoch();
+            chain = chain.addIfStartedBy(entry);
+            currentSessions.clear();
+        }
+    }
+
+    /** Returns how many segments {@code report} has added to its stream. */
+    public int recordReport(ReportDecoder report) {
+        return currentSessions.get(report.session()) ? 0 : addSegments(report);
+    }
+
+    /** Ignores a repeated login, and an input without effect, whose {@code loginToken} is 0. */
+    public void recordLogin(int session, long loginToken) {
+        if (chain.getLastId() != History.NO_ID && loginToken != getRecordOrDefault(session).loginToken) {
+            SessionRecord record = findOrAddRecord(session);
+            record.loginToken = loginToken;
+            record.previousLoginEpoch = record.loginEpoch;
+            record.loginEpoch = epoch;
+        }
+    }
+
+    /** Records that the connection of the last login of {@code session} has outlasted a cold election. */
+    public void renewLogin(int session) {
+        findOrAddRecord(session).loginEpoch = epoch;
+    }
+
+    public boolean needsLoginRenewal(int session) {
+        return chain.getIdAt(getLoginEpoch(session)) != chain.getLastId();
+    }
+
+    public long getLoginEpoch(int session) {
+        return getRecordOrDefault(session).loginEpoch;
+    }
+
+    public long getPreviousLoginEpoch(int session) {
+        return getRecordOrDefault(session).previousLoginEpoch;
+    }
+
+    /** Returns the history of the stream of {@code session} as of its last report. */
+    public StreamHistory getRecordedHistory(int session) {
+        return getRecordOrDefault(session).history;
+    }
+
+    /** Like {@link #getRecordedHistory}, with a segment for each history since report {@code lastSequence}. */
+    public StreamHistory computeHistory(int session, long lastSequence) {
+        StreamHistory history = getRecordedHistory(session);
+        for (History later : chain.histories()) {
+            if (later.epoch() > history.getLast().epoch()) {
+                history = history.add(new Segment(later.id(), later.epoch(), lastSequence));
+            }
+        }
+        return history;
+    }
+
+    public void writeTo(DataOutput output) throws IOException {
+        output.writeLong(epoch);
+        chain.writeTo(output);
+        output.writeInt(recordsBySession.size());
+        for (Map.Entry<Integer, SessionRecord> entry : recordsBySession.entrySet()) {
+            output.writeInt(entry.getKey());
+            output.writeLong(entry.getValue().loginToken);
+            output.writeLong(entry.getValue().loginEpoch);
+            output.writeLong(entry.getValue().previousLoginEpoch);
+            output.writeInt(entry.getValue().history.size());
+            for (Segment segment : entry.getValue().history.segments()) {
+                output.writeLong(segment.historyId());
+                output.writeLong(segment.epoch());
+                output.writeLong(segment.previousSequence());
+            }
+        }
+    }
+
+    public void readFrom(DataInput input) throws IOException {
+        epoch = input.readLong();
+        chain = HistoryChain.readFrom(input);
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            SessionRecord record = findOrAddRecord(input.readInt());
+            record.loginToken = input.readLong();
+            record.loginEpoch = input.readLong();
+            record.previousLoginEpoch = input.readLong();
+            List<Segment> segments = new ArrayList<>();
+            for (int segmentCount = input.readInt(); segments.size() < segmentCount; ) {
+                segments.add(new Segment(input.readLong(), input.readLong(), input.readLong()));
+            }
+            record.history = new StreamHistory(segments);
+        }
+    }
+
+    private int addSegments(ReportDecoder report) {
+        currentSessions.set(report.session());
+        // A snapshot of a release without histories has no segments, so a replay of its entries must add none.
+        if (chain.getLastId() == History.NO_ID) {
+            return 0;
+        }
+        boolean isNotice = report.reportType() == ReportType.NOTICE && report.reason() == Reason.PARTITION_RECOVERED;
+        long previousSequence = isNotice ? report.previousOrderId() : report.reportSequence() - 1;
+        SessionRecord record = findOrAddRecord(report.session());
+        int previousCount = record.history.size();
+        record.history = computeHistory(report.session(), previousSequence);
+        if (record.history.getLast().epoch() != epoch) {
+            record.history = record.history.add(new Segment(chain.getLastId(), epoch, previousSequence));
+        }
+        return record.history.size() - previousCount;
+    }
+
+    private SessionRecord findOrAddRecord(int session) {
+        return recordsBySession.computeIfAbsent(session, unused -> new SessionRecord());
+    }
+
+    private SessionRecord getRecordOrDefault(int session) {
+        SessionRecord record = recordsBySession.get(session);
+        return record == null ? new SessionRecord() : record;
+    }
+}
