@@ -42,6 +42,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [io-scheduler](io-scheduler.md) | One paced scheduler for all bulk I/O |
 | [archive-ownership](archive-ownership.md) | Who may write to an archive |
 | [compact-journal](compact-journal.md) | Packing orders for the wire and the file, and the limits that counted bytes |
+| [order-attributes](order-attributes.md) | Accounts, tags and short sales as a payload after the unchanged blocks, and what they cost |
 | [disk-writes](disk-writes.md) | Bytes written per message, and preallocated against sparse segments |
 | [segment-compression](segment-compression.md) | Compressing, recycling, repairing and archiving segments |
 | [data-identity](data-identity.md) | Telling whose data a disk holds, guarding truncation, and migrating data that has no identity |

@@ -80,7 +80,11 @@ public final class Frame {
 
     /** Returns the length of the frame whose header is at {@code offset}. */
     public static int readLength(DirectBuffer buffer, int offset) {
-        return buffer.getInt(offset, ByteOrder.LITTLE_ENDIAN) & LENGTH_MASK;
+        return decodeLength(buffer.getInt(offset, ByteOrder.LITTLE_ENDIAN));
+    }
+
+    public static int decodeLength(int header) {
+        return header & LENGTH_MASK;
     }
 
     /** Returns a frame header as a little-endian integer. Adding to it lengthens the frame. */

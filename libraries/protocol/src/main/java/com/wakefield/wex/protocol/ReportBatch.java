@@ -1,11 +1,15 @@
 package com.wakefield.wex.protocol;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static org.agrona.BufferUtil.ARRAY_BASE_OFFSET;
 
 import com.wakefield.wex.protocol.codec.ReportDecoder;
+import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** A reusable array of consecutive report frames. A report is named by the offset of its frame; the first is at 0. */
+/**
+ * A reusable array of consecutive report frames. A report is named by the offset of its frame; the first is at 0.
+ * Offsets are not checked, and integers are read in the byte order in which the matcher stores them.
+ */
 public final class ReportBatch {
     /** A batch of at most this length has room for any report. It holds 64 without attributes. */
     public static final int MAX_FRAME_OFFSET = 63 * Reports.MIN_FRAME_LENGTH;
@@ -31,11 +35,12 @@ public final class ReportBatch {
     }
 
     public int getNextOffset(int offset) {
-        return offset + Frame.readLength(buffer, offset);
+        return offset + Frame.decodeLength(UnsafeApi.getInt(frames, ARRAY_BASE_OFFSET + offset));
     }
 
     public int getSession(int offset) {
-        return buffer.getInt(offset + Frame.HEADER_LENGTH + ReportDecoder.sessionEncodingOffset(), LITTLE_ENDIAN);
+        return UnsafeApi.getInt(
+                frames, ARRAY_BASE_OFFSET + offset + Frame.HEADER_LENGTH + ReportDecoder.sessionEncodingOffset());
     }
 
     /** Returns a view that is valid until the next call. */

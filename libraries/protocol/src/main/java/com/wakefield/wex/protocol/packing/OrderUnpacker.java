@@ -19,6 +19,9 @@ public final class OrderUnpacker {
 
     private int offset;
 
+    /** The presence mask of the last restored order, or 0. */
+    private int mask;
+
     /** Starts at the first order of {@code packedOrders}, whose bytes must not change while they are read. */
     public void wrap(Frame packedOrders) {
         input.wrap(packedOrders.getBuffer(), packedOrders.getOffset(), packedOrders.getLength());
@@ -45,29 +48,28 @@ public final class OrderUnpacker {
     public UnsafeBuffer readOrder() {
         long header = readBytes(PackedOrders.HEADER_LENGTH);
         long action = (header >>> PackedOrders.ACTION_SHIFT) & PackedOrders.ENUM_MASK;
+        int previousMask = mask;
+        mask = 0;
         if (action == PackedOrders.EXTENDED_ACTION) {
-            readExtendedOrder(header);
-        } else {
-            readFields(header, action);
-            setFrameLength(Requests.INPUT_FRAME_LENGTH);
+            mask = (int) readBytes(Character.BYTES);
+            action = mask & PackedOrders.ENUM_MASK;
+        }
+        readFields(header, action);
+        if ((mask | previousMask) != 0) {
+            readExtension();
         }
         return order;
     }
 
-    private void readExtendedOrder(long header) {
-        int mask = (int) readBytes(Character.BYTES);
-        readFields(header, mask & PackedOrders.ENUM_MASK);
+    /** With a mask of 0, this removes the previous order's attributes. */
+    private void readExtension() {
         if ((mask & PackedOrders.TIME_IN_FORCE_BIT) != 0) {
             putByte(PackedOrders.TIME_IN_FORCE, readBytes(Byte.BYTES));
         }
         int attributesLength = packedAttributes.unpack(
                 mask >>> PackedOrders.ATTRIBUTES_SHIFT, input, offset, order, Requests.INPUT_FRAME_LENGTH);
         offset = packedAttributes.getEndOffset();
-        setFrameLength(Requests.INPUT_FRAME_LENGTH + attributesLength);
-    }
-
-    private void setFrameLength(int length) {
-        putInt(0, Frame.encodeHeader(OrderInputEncoder.TEMPLATE_ID, length));
+        putInt(0, Frame.encodeHeader(OrderInputEncoder.TEMPLATE_ID, Requests.INPUT_FRAME_LENGTH + attributesLength));
     }
 
     private void readFields(long header, long action) {
