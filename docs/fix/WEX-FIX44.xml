@@ -350,6 +350,7 @@
       <field name="LastQty" required="N"/>
       <field name="LastPx" required="N"/>
       <field name="LastLiquidityInd" required="N"/>
+      <field name="TradingSessionSubID" required="N"/>
       <field name="LeavesQty" required="Y"/>
       <field name="CumQty" required="Y"/>
       <field name="AvgPx" required="Y"/>
@@ -673,10 +674,12 @@
     <field number="56" name="TargetCompID" type="STRING"/>
     <field number="57" name="TargetSubID" type="STRING"/>
     <field number="58" name="Text" type="STRING"/>
-    <field number="59" name="TimeInForce" type="CHAR" refusedValues="1 2 5 6 7">
+    <field number="59" name="TimeInForce" type="CHAR" refusedValues="1 5 6">
       <value enum="0" description="DAY"/>
+      <value enum="2" description="AT_THE_OPENING"/>
       <value enum="3" description="IMMEDIATE_OR_CANCEL"/>
       <value enum="4" description="FILL_OR_KILL"/>
+      <value enum="7" description="AT_THE_CLOSE"/>
     </field>
     <field number="60" name="TransactTime" type="UTCTIMESTAMP"/>
     <field number="63" name="SettlType" type="CHAR" refusedValues="1 2 3 4 5 6 7 8 9">

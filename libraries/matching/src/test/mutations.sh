@@ -73,3 +73,19 @@ test=matching.OrderExtensionTest#shouldReuseTheExtensionsOfClosedOrders \
 test=matching.OrderExtensionTest#shouldRestoreAttributesTheLatestOrderIdAndMemberNamesFromASnapshot \
   define_mutation snapshot-no-member-names MemberNamesSection \
   'output.writeUTF(session.getMemberName());' 'output.writeUTF("");'
+# Auctions
+test=matching.AuctionRulesTest#shouldNotTradeAnOrderThatAMassCancelHasYetToRemove \
+  define_mutation auction-with-covered-orders AuctionRunner \
+  'massCanceler.removeCoveredOrders(book.getListingIndex(), stepSize)' '0'
+test=matching.AuctionRulesTest#shouldKeepTheFillsOfASequencedAuctionWhileOtherSymbolsTrade \
+  define_mutation cancel-inside-an-auction RequestQueue \
+  '} else if (isAuctionRunning(request)) {' '} else if (false) {'
+test=matching.AuctionRulesTest#shouldKeepTheFillsOfASequencedAuctionWhileOtherSymbolsTrade \
+  define_mutation mass-cancel-inside-an-auction MassCanceler \
+  'massCancel.nextListingIndex == state.auctions.running.listingIndex' 'false'
+test=matching.AuctionRulesTest#shouldDoubleTheCollarAfterEachExtension \
+  define_mutation open-a-crossed-book AuctionRunner \
+  'pricer.leavesBookCrossed()' 'false'
+test=matching.AuctionPriceTest \
+  define_mutation lowest-price-with-a-buy-surplus AuctionPricer \
+  'Math.max(highestWithBuySurplus, price)' 'highestWithBuySurplus == NO_PRICE ? price : highestWithBuySurplus'

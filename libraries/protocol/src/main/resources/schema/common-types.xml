@@ -49,6 +49,8 @@
     <validValue name="DAY">0</validValue>
     <validValue name="IOC">1</validValue>
     <validValue name="FOK">2</validValue>
+    <validValue name="ON_OPEN">3</validValue>
+    <validValue name="ON_CLOSE">4</validValue>
   </enum>
 
   <enum name="SelfTradePrevention" encodingType="uint8">

@@ -63,6 +63,8 @@
     <field name="symbol" id="1" type="int64"/>
     <field name="referencePrice" id="2" type="int32" description="Ignored if the symbol is listed."/>
     <field name="collarBasisPoints" id="3" type="uint16" description="0 for no collar."/>
+    <field name="haltReason" id="4" type="OptionalUint8" sinceVersion="4"
+      description="Unless it is 0, a symbol that is not listed yet starts halted; see HaltReason.java."/>
   </sbe:message>
 
   <sbe:message name="SessionRulesInput" id="37" description="Sets a trading session's member and order limits.">
@@ -77,9 +79,25 @@
     <field name="open" id="1" type="BooleanType"/>
   </sbe:message>
 
+  <sbe:message name="PreOpenInput" id="156" sinceVersion="4" description="Lets orders rest without trading."/>
+
+  <sbe:message name="TimerInput" id="157" sinceVersion="4" description="Advances the journaled monotonic time.">
+    <field name="timeNs" id="1" type="int64" description="From 0 in each journal. A lower value than before is ignored."/>
+  </sbe:message>
+
+  <sbe:message name="AuctionStepInput" id="158" sinceVersion="4" description="Runs one step of the auctions that are due."/>
+
+  <sbe:message name="AuctionRulesInput" id="159" sinceVersion="4" description="See AuctionRules.java.">
+    <field name="collarBasisPoints" id="1" type="int32"/>
+    <field name="extensionMs" id="2" type="int32"/>
+  </sbe:message>
+
   <sbe:message name="HaltInput" id="39" description="Halts or resumes. No effect if the symbol is not listed.">
     <field name="symbol" id="1" type="int64" description="0 for the market."/>
     <field name="halted" id="2" type="BooleanType"/>
+    <field name="reason" id="3" type="OptionalUint8" sinceVersion="4" description="Of a halt; see HaltReason.java."/>
+    <field name="auctionDelayMs" id="4" type="OptionalInt32" sinceVersion="4"
+      description="If above 0, the end of a halt collects orders for this long, and reopens by auction."/>
   </sbe:message>
 
   <sbe:message name="KillSwitchInput" id="40" description="Blocks a member and cancels its orders, or unblocks it.">

@@ -55,6 +55,7 @@
       <validValue name="RATE_LIMIT">23</validValue>
       <validValue name="SWEEP_LIMIT">24</validValue>
       <validValue name="SESSION_RULES_MISSING">25</validValue>
+      <validValue name="TRADING_PHASE">26</validValue>
       <validValue name="INVALID_ATTRIBUTE">30</validValue>
       <validValue name="PARTITION_RECOVERED">40</validValue>
       <validValue name="EXPIRED_UNSENT">41</validValue>
@@ -64,6 +65,7 @@
       <validValue name="NONE">0</validValue>
       <validValue name="ADDED">1</validValue>
       <validValue name="REMOVED">2</validValue>
+      <validValue name="AUCTION">4</validValue>
     </enum>
   </types>
 

@@ -49,7 +49,12 @@ export class BookPanel {
       return [createElement("p", { class: "muted" }, event?.message ?? explainMissingBook(cluster))];
     }
     const partition = cluster.topology?.symbols.findIndex((symbols) => symbols.includes(event.symbol)) ?? -1;
-    return [createHeading(event, partition), createLadder(event), createTradeTable(this.#tradeRows)];
+    return [
+      createHeading(event, partition),
+      ...createAuctionNote(event),
+      createLadder(event),
+      createTradeTable(this.#tradeRows),
+    ];
   }
 }
 
@@ -73,7 +78,8 @@ function explainMissingBook(cluster) {
  * @returns {Element}
  */
 function createHeading(book, partition) {
-  const status = book.stale ? "stale" : book.status;
+  const reason = book.halt_reason === undefined ? "" : `: ${book.halt_reason}`;
+  const status = book.stale ? "stale" : `${book.status}${reason}`.replaceAll("_", " ");
   return createElement(
     "h3",
     {},
@@ -82,6 +88,22 @@ function createHeading(book, partition) {
     createElement("small", {}, `volume ${formatCount(book.volume)}${partition < 0 ? "" : ` · partition ${partition}`}`),
     createElement("span", { class: `badge ${status === "trading" ? "green" : "amber"}` }, status),
   );
+}
+
+/**
+ * @param {BookEvent} book
+ * @returns {Element[]} the indicative price, if the symbol awaits an auction
+ */
+function createAuctionNote({ auction }) {
+  if (auction === undefined) {
+    return [];
+  }
+  const trade =
+    auction.indicative_price === null
+      ? "no trade"
+      : `${formatCount(auction.paired_quantity)} at ${auction.indicative_price}`;
+  const surplus = `${auction.surplus < 0 ? "sell" : "buy"} surplus ${formatCount(Math.abs(auction.surplus))}`;
+  return [createElement("p", { class: "muted" }, `${auction.type} auction: ${trade} · ${surplus}`)];
 }
 
 /**

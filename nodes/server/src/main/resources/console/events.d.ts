@@ -77,6 +77,8 @@ interface BookEvent {
   symbol: string;
   timestamp_ns: string;
   status: string;
+  halt_reason?: string;
+  auction?: { type: string; indicative_price: string | null; paired_quantity: number; surplus: number };
   stale: boolean;
   bids: BookLevel[];
   asks: BookLevel[];

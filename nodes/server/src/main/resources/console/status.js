@@ -30,12 +30,12 @@ export function createStatus(cluster) {
 function describeMarket(cluster) {
   const statuses = new Set(cluster.partitions.map(getMarketStatus));
   const exceptions = [...statuses].filter((status) => status !== "open");
-  const isPlanned = exceptions.every((status) => status === "closed" || status === "starting");
+  const isPlanned = exceptions.every((status) => ["closed", "pre-open", "starting"].includes(status));
   // A gateway that lacks one partition is not ready, but still serves the others.
   const hasGateway = cluster
     .getNodes("gateway")
     .some((node) => node.getValue("member_connections") !== undefined && !node.getValue("draining"));
-  if (!hasGateway && (statuses.has("open") || !isPlanned)) {
+  if (!hasGateway && (statuses.has("open") || statuses.has("pre-open") || !isPlanned)) {
     return ["red", "Market unreachable: no gateway"];
   }
   if (exceptions.length === 0) {

@@ -18,6 +18,7 @@ import picocli.CommandLine.Command;
         subcommands = {
             MarketStatusCommand.class,
             AuditCommand.class,
+            MarketCommands.PreOpen.class,
             MarketCommands.Open.class,
             CloseCommand.class,
             NextDayCommand.class,

@@ -64,6 +64,8 @@ final class CancelOrderCommand extends AdminSubcommand {
                 client,
                 OperatorCancel.forOrder(order.session(), order.firstOrderId(), order.symbol()),
                 index -> index == partition);
+        // The cancel waits for an auction that is running in its symbol.
+        new Primaries(client, index -> index == partition).waitForAuctions();
         if (findOrder(client, exchangeOrderId).isPresent()) {
             throw new IllegalStateException("order " + exchangeOrderId + " is still open; repeat the command");
         }

@@ -8,7 +8,8 @@ import picocli.CommandLine.Command;
 /** {@code wex admin close}. */
 @Command(
         name = "close",
-        description = "Closes the market, expires all orders, and exports the day's trades to D/days/DAY/trades.csv.")
+        description = "Closes the market, runs the closing auctions, expires all orders, and exports the day's"
+                + " trades.csv and prices.csv to D/days/DAY.")
 final class CloseCommand extends AdminSubcommand {
     @Override
     protected void runCommand(AdminClient client) throws IOException {

@@ -2,12 +2,16 @@ package com.wakefield.wex.cli.admin;
 
 import com.wakefield.wex.config.Accounts;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.config.MarketCommand;
 import com.wakefield.wex.config.MarketCommand.Action;
 import com.wakefield.wex.partition.MarketOperations;
+import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.protocol.auction.HaltReason;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -15,12 +19,46 @@ import picocli.CommandLine.Parameters;
 
 /** The commands that change only the state of the matchers. */
 final class MarketCommands {
+    /** No collection outlasts its trading day. */
+    private static final int MAX_AUCTION_DELAY_SECONDS = 86_400;
+
     private MarketCommands() {}
 
-    @Command(name = "open", description = "Opens the market. Halts and kill switches stay in force.")
-    static final class Open extends AdminSubcommand {
+    @Command(
+            name = "pre-open",
+            description = "Lets orders rest without trading, until 'open' runs the opening auctions.")
+    static final class PreOpen extends OpeningCommand {
         @Override
         protected void runCommand(AdminClient client) {
+            openPartitions(client, Action.PRE_OPEN);
+        }
+    }
+
+    @Command(
+            name = "open",
+            description = "Opens the market, by auction after a pre-open. Halts and kill switches stay in force.")
+    static final class Open extends OpeningCommand {
+        @Override
+        protected void runCommand(AdminClient client) {
+            if (openPartitions(client, Action.OPEN)) {
+                List<String> symbols = new Primaries(client)
+                        .waitForAuctions().stream()
+                                .flatMap(status -> status.listCollectingSymbols().stream())
+                                .toList();
+                printProgress("the opening auctions have run"
+                        + (symbols.isEmpty()
+                                ? ""
+                                : "; these symbols still collect orders: " + String.join(",", symbols)));
+            }
+        }
+    }
+
+    /** A command after which the market accepts orders, so the matchers must agree with the files first. */
+    abstract static class OpeningCommand extends AdminSubcommand {
+        /** Returns whether a partition was in its pre-open. */
+        final boolean openPartitions(AdminClient client, Action action) {
+            String name = EnumNames.format(action);
+            boolean wasPreOpen = false;
             client.finishInterruptedChange();
             ClusterConfig config = client.getConfig();
             ClusterConfig edited = client.getStore().loadVersion().config();
@@ -28,7 +66,7 @@ final class MarketCommands {
                 MatcherStatuses.readUntilTimeout(client).requireNoDifferences(edited, "nothing has changed");
             }
             MarketOperations.Command command =
-                    new Primaries(client).createCommand("open", 0, List.of(MarketCommand.forMarket(Action.OPEN)));
+                    new Primaries(client).createCommand(name, 0, List.of(MarketCommand.forMarket(action)));
             // Each partition opens once it has been compared, so one that is down does not delay the others.
             Set<Integer> openPartitions = new HashSet<>();
             while (openPartitions.size() < config.getPartitionCount()) {
@@ -42,6 +80,7 @@ final class MarketCommands {
                         : "only partitions " + openPartitions + " are open";
                 matchers.requireNoDifferences(config, outcome);
                 matchers.requireNoDifferences(edited, outcome);
+                wasPreOpen |= matchers.hasMarketStatus(MarketStatus.PRE_OPEN);
                 Primaries.requireAll(new Primaries(client, matchers::includesPartition)
                         .callPrimaries(MarketOperations.EXECUTE, command));
                 matchers.getStatuses().keySet().forEach(primary -> openPartitions.add(primary.partition()));
@@ -49,7 +88,8 @@ final class MarketCommands {
                     printProgress("partitions " + openPartitions + " are open; waiting for the others");
                 }
             }
-            printProgress("every partition has journaled: open");
+            printProgress("every partition has journaled: " + name);
+            return wasPreOpen;
         }
     }
 
@@ -58,9 +98,19 @@ final class MarketCommands {
         @ArgGroup(multiplicity = "1")
         private SymbolScope scope = new SymbolScope();
 
+        @Option(
+                names = "--reason",
+                paramLabel = "REASON",
+                defaultValue = "none",
+                description =
+                        "Shown in every feed: news-pending, news-released, volatility, regulatory, operational, new-issue,"
+                                + " or circuit-breaker-1 to circuit-breaker-3.")
+        private String reasonText;
+
         @Override
         protected void runCommand(AdminClient client) {
-            journalCommands(client, scope.createCommands(Action.HALT, client));
+            HaltReason reason = EnumNames.parse(reasonText, HaltReason.values());
+            journalCommands(client, scope.createCommands(target -> MarketCommand.forHalt(target, reason), client));
             scope.requireHalted(client);
         }
     }
@@ -70,9 +120,36 @@ final class MarketCommands {
         @ArgGroup(multiplicity = "1")
         private SymbolScope scope = new SymbolScope();
 
+        @Option(
+                names = "--auction-in",
+                paramLabel = "SECONDS",
+                description = "Collects orders for this long, and then reopens by auction.")
+        private @Nullable Double auctionDelaySeconds;
+
         @Override
         protected void runCommand(AdminClient client) {
-            journalCommands(client, scope.createCommands(Action.RESUME, client));
+            int delayMs = auctionDelaySeconds == null ? 0 : toDelayMs(auctionDelaySeconds);
+            List<MarketCommand> commands =
+                    scope.createCommands(target -> MarketCommand.forResumption(target, delayMs), client);
+            if (delayMs > 0) {
+                MatcherStatuses matchers = MatcherStatuses.readAll(client);
+                if (matchers.hasMarketStatus(MarketStatus.CLOSED)) {
+                    throw new IllegalStateException(
+                            "nothing has changed, because --auction-in needs a market that is not closed");
+                }
+                scope.listUnhalted(matchers.getStatuses().values())
+                        .forEach(name -> printProgress(
+                                "warning: " + name + " is not halted, so this schedules no auction for it"));
+            }
+            journalCommands(client, commands);
+        }
+
+        private static int toDelayMs(double seconds) {
+            if (!(seconds > 0 && seconds <= MAX_AUCTION_DELAY_SECONDS)) {
+                throw new IllegalArgumentException(
+                        "--auction-in " + seconds + " must be above 0 and at most " + MAX_AUCTION_DELAY_SECONDS);
+            }
+            return (int) Math.ceil(seconds * 1_000);
         }
     }
 

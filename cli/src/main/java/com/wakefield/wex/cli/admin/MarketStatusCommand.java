@@ -20,7 +20,15 @@ final class MarketStatusCommand extends AdminSubcommand {
         NodeReplies<PartitionStatus> statuses =
                 new Primaries(client).callPrimaries(MarketOperations.READ_STATUS, new Empty());
         TextTable table = new TextTable(
-                "PARTITION", "DAY", "MARKET", "SYMBOLS", "OPEN_ORDERS", "TRADES", "HALTED_SYMBOLS", "BLOCKED_MEMBERS");
+                "PARTITION",
+                "DAY",
+                "MARKET",
+                "SYMBOLS",
+                "OPEN_ORDERS",
+                "TRADES",
+                "HALTED_SYMBOLS",
+                "BLOCKED_MEMBERS",
+                "AUCTION_SYMBOLS");
         statuses.replies()
                 .forEach((primary, status) -> table.addRow(
                         primary.partition(),
@@ -30,7 +38,8 @@ final class MarketStatusCommand extends AdminSubcommand {
                         status.restingOrderCount(),
                         status.countTrades(),
                         String.join(",", status.listHaltedSymbols()),
-                        String.join(",", status.listBlockedMembers(client.getConfig()))));
+                        String.join(",", status.listBlockedMembers(client.getConfig())),
+                        String.join(",", status.listCollectingSymbols())));
         table.print(getOutput());
         MatcherStatuses matchers = new MatcherStatuses(statuses);
         matchers.describeDifferences(client.getStore().loadVersion().config())

@@ -19,6 +19,7 @@ import com.wakefield.wex.partition.ReferenceData;
 import com.wakefield.wex.partition.ReferenceData.Difference;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.auction.HaltReason;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +100,10 @@ final class MatcherStatuses {
         Primaries.requireAll(statuses);
     }
 
+    boolean hasMarketStatus(MarketStatus marketStatus) {
+        return statuses.replies().values().stream().anyMatch(status -> status.marketStatus() == marketStatus);
+    }
+
     boolean includesPartition(int partition) {
         return statuses.replies().keySet().stream().anyMatch(primary -> primary.partition() == partition);
     }
@@ -136,17 +141,19 @@ final class MatcherStatuses {
      * new symbol that its partition would halt only because the old symbol's book is in another.
      */
     List<MarketCommand> listInheritedHalts(ClusterConfig config) {
-        List<String> haltedSymbols =
-                ReferenceData.listInheritedHalts(config, statuses.replies().values());
+        Map<String, HaltReason> halts =
+                ReferenceData.findFirstHalts(config, statuses.replies().values());
         List<MarketCommand> commands = new ArrayList<>();
         statuses.replies().forEach((primary, status) -> {
-            List<String> locallyHaltedSymbols = ReferenceData.listInheritedHalts(config, List.of(status));
+            Map<String, HaltReason> localHalts = ReferenceData.findFirstHalts(config, List.of(status));
             for (Listing listing : config.listings()) {
-                boolean isHalted = haltedSymbols.contains(listing.symbol());
+                HaltReason reason = halts.get(listing.symbol());
                 if (listing.partition() == primary.partition()
-                        && (isHalted || locallyHaltedSymbols.contains(listing.symbol()))) {
-                    commands.add(new MarketCommand(
-                            isHalted ? MarketCommand.Action.HALT : MarketCommand.Action.RESUME, listing.symbol()));
+                        && (reason != null || localHalts.containsKey(listing.symbol()))) {
+                    commands.add(
+                            reason != null
+                                    ? MarketCommand.forHalt(listing.symbol(), reason)
+                                    : MarketCommand.forResumption(listing.symbol(), 0));
                 }
             }
         });

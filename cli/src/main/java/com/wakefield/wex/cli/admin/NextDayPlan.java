@@ -83,11 +83,14 @@ record NextDayPlan(ClusterConfig config, Collection<PartitionStatus> statuses) {
             commands.add(new MarketCommand(Action.RENUMBER, Integer.toString(firstRecoveryNumber)));
         }
         for (PartitionStatus status : statuses) {
-            status.listHaltedSymbols().forEach(symbol -> commands.add(new MarketCommand(Action.HALT, symbol)));
+            status.symbols().stream()
+                    .filter(book -> book.halted() && !book.delisted())
+                    .forEach(book ->
+                            commands.add(MarketCommand.forHalt(Symbols.decode(book.symbol()), book.haltReason())));
             status.listBlockedMembers(config).forEach(member -> commands.add(new MarketCommand(Action.BLOCK, member)));
         }
-        ReferenceData.listInheritedHalts(config, statuses)
-                .forEach(symbol -> commands.add(new MarketCommand(Action.HALT, symbol)));
+        ReferenceData.findFirstHalts(config, statuses)
+                .forEach((symbol, reason) -> commands.add(MarketCommand.forHalt(symbol, reason)));
         return List.copyOf(commands);
     }
 }

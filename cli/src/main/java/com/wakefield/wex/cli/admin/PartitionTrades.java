@@ -1,5 +1,6 @@
 package com.wakefield.wex.cli.admin;
 
+import com.wakefield.wex.cli.admin.export.OfficialPrices;
 import com.wakefield.wex.cli.output.Timestamps;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.CsvWriter;
@@ -32,6 +33,7 @@ final class PartitionTrades implements ReportListener {
     private final ClusterConfig config;
     private final NodeConfig replica;
     private final Int2ObjectHashMap<String> memberCells = new Int2ObjectHashMap<>();
+    private final OfficialPrices prices = new OfficialPrices();
     private @Nullable Party firstParty;
     private long lastTimestampNs;
     private String timeCell = "";
@@ -45,7 +47,8 @@ final class PartitionTrades implements ReportListener {
                 .forEach(account -> memberCells.put(account.session(), CsvWriter.formatText(account.member())));
     }
 
-    void exportTrades(PartitionStatus status, Duration timeout) {
+    /** Returns the official prices that follow from the trades. */
+    OfficialPrices exportTrades(PartitionStatus status, Duration timeout) {
         long rowCount;
         try (csv;
                 MatchingEngine engine = new MatchingEngine(this)) {
@@ -61,6 +64,7 @@ final class PartitionTrades implements ReportListener {
             throw new IllegalStateException("the journal of " + replica.name() + " yields " + rowCount
                     + " trades, but its matcher has counted " + status.countTrades());
         }
+        return prices;
     }
 
     /** The two fills of a trade are consecutive. */
@@ -82,7 +86,9 @@ final class PartitionTrades implements ReportListener {
         csv.addNumber(report.symbolSequence());
         csv.addOptionalPrice(report.price());
         csv.addNumber(report.quantity());
-        csv.addSide(isBuy == (report.liquidity() == Liquidity.REMOVED) ? Side.BUY : Side.SELL);
+        Side aggressorSide = isBuy == (report.liquidity() == Liquidity.REMOVED) ? Side.BUY : Side.SELL;
+        csv.addSide(report.liquidity() == Liquidity.AUCTION ? Side.NONE : aggressorSide);
+        prices.addTrade(report.symbol(), report.price(), report.quantity());
         Party buyer = isBuy ? party : firstParty;
         Party seller = isBuy ? firstParty : party;
         addParty(buyer);

@@ -3,6 +3,7 @@ package com.wakefield.wex.cli.admin;
 import static java.util.Comparator.comparingInt;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.wakefield.wex.admin.Empty;
 import com.wakefield.wex.admin.Operation;
 import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.config.ClusterConfig;
@@ -142,7 +143,19 @@ final class Primaries {
                             "partition " + primary.partition() + " is not closed; run 'wex admin close'");
                 }
             });
-            if (statuses.values().stream().noneMatch(PartitionStatus::canceling)) {
+            if (statuses.values().stream().noneMatch(status -> status.canceling() || status.auctionDue())) {
+                return statuses;
+            }
+            pauseBeforeRetry();
+        }
+    }
+
+    /** Returns each partition's status once it has run or extended every auction that is due. */
+    Collection<PartitionStatus> waitForAuctions() {
+        while (true) {
+            Collection<PartitionStatus> statuses = requireAll(callPrimaries(MarketOperations.READ_STATUS, new Empty()))
+                    .values();
+            if (statuses.stream().noneMatch(PartitionStatus::auctionDue)) {
                 return statuses;
             }
             pauseBeforeRetry();

@@ -46,11 +46,34 @@ final class SymbolCommands {
         @Option(names = "--weight", paramLabel = "W", description = "The expected load (default: the mean weight).")
         private @Nullable String weightText;
 
+        @Option(
+                names = "--halted",
+                description = "Lists a new issue, which is halted until 'resume SYMBOL --auction-in SECONDS'.")
+        private boolean halted;
+
         @Override
         protected void runCommand(AdminClient client) {
             MatcherStatuses matchers = MatcherStatuses.readAll(client);
-            changeConfig(
-                    client, matchers.addChecks(draft -> editListings(draft, config -> addListing(config, matchers))));
+            changeConfig(client, matchers.addChecks(draft -> {
+                ClusterConfig config = draft.loadConfig();
+                editListings(draft, unused -> addListing(config, matchers));
+                if (halted) {
+                    addNewIssue(draft, config);
+                }
+            }));
+        }
+
+        /** The halt is published with the listing, so that no order can come between them. */
+        private void addNewIssue(ClusterDirectory draft, ClusterConfig config) {
+            Rename newIssue = Rename.forNewIssue(SymbolsFile.parseSymbol(symbol));
+            if (findListing(config, newIssue.newSymbol()).isEmpty()) {
+                RenamedSymbolsFile.write(
+                        draft.path(),
+                        Stream.concat(config.renamedSymbols().stream(), Stream.of(newIssue))
+                                .toList());
+            } else if (!config.renamedSymbols().contains(newIssue)) {
+                throw new IllegalArgumentException("symbol " + symbol + " is already listed; use halt");
+            }
         }
 
         private List<Listing> addListing(ClusterConfig config, MatcherStatuses matchers) {

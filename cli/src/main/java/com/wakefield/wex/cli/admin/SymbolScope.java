@@ -5,10 +5,14 @@ import static java.util.stream.Collectors.toSet;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.MarketCommand;
+import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
+import com.wakefield.wex.protocol.MarketStatus;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -21,7 +25,7 @@ final class SymbolScope {
     @Option(names = "--market", description = "The whole market.")
     private boolean market;
 
-    List<MarketCommand> createCommands(MarketCommand.Action action, AdminClient client) {
+    List<MarketCommand> createCommands(Function<String, MarketCommand> factory, AdminClient client) {
         for (String symbol : listUnknownSymbols(client.getConfig())) {
             // A symbol that a change has removed from the files trades until that change is journaled.
             if (MatcherStatuses.readAvailable(client)
@@ -31,11 +35,18 @@ final class SymbolScope {
                 throw createUnknownSymbolError(symbol);
             }
         }
-        return market
-                ? List.of(MarketCommand.forMarket(action))
-                : symbols.stream()
-                        .map(symbol -> new MarketCommand(action, symbol))
-                        .toList();
+        return (market ? List.of("") : symbols).stream().map(factory).toList();
+    }
+
+    /** Returns the symbols, or the market, that have no halt of their own in {@code statuses}. */
+    List<String> listUnhalted(Collection<PartitionStatus> statuses) {
+        if (market) {
+            boolean isHalted = statuses.stream().anyMatch(status -> status.marketStatus() == MarketStatus.HALTED);
+            return isHalted ? List.of() : List.of("the market");
+        }
+        Set<String> unhaltedSymbols = new LinkedHashSet<>(symbols);
+        statuses.forEach(status -> status.listHaltedSymbols().forEach(unhaltedSymbols::remove));
+        return List.copyOf(unhaltedSymbols);
     }
 
     /** A matcher ignores the halt of a symbol whose listing is published but not in its journal. */
@@ -43,11 +54,8 @@ final class SymbolScope {
         if (market) {
             return;
         }
-        Set<String> missedSymbols = new LinkedHashSet<>(symbols);
-        MatcherStatuses.readAll(client)
-                .getStatuses()
-                .values()
-                .forEach(status -> status.listHaltedSymbols().forEach(missedSymbols::remove));
+        List<String> missedSymbols =
+                listUnhalted(MatcherStatuses.readAll(client).getStatuses().values());
         if (!missedSymbols.isEmpty()) {
             throw new IllegalStateException(missedSymbols
                     + " are not halted, because the journal lacked their listing or they were resumed meanwhile;"

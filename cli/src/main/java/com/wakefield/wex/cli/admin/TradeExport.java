@@ -1,5 +1,6 @@
 package com.wakefield.wex.cli.admin;
 
+import com.wakefield.wex.cli.admin.export.OfficialPrices;
 import com.wakefield.wex.config.AtomicFile;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.LockFile;
@@ -16,11 +17,15 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.agrona.IoUtil;
 
-/** trades.csv of a closed market: the partitions' trades, which are exported in parallel and then concatenated. */
+/**
+ * trades.csv and prices.csv of a closed market: the partitions' trades, which are exported in parallel and then
+ * concatenated.
+ */
 final class TradeExport {
     private final ClusterConfig config;
     private final Path directory;
     private final Duration timeout;
+    private final OfficialPrices prices = new OfficialPrices();
     private final Map<NodeConfig, PartitionStatus> statusesByPrimary;
 
     private TradeExport(AdminClient client, Map<NodeConfig, PartitionStatus> statusesByPrimary) {
@@ -65,7 +70,7 @@ final class TradeExport {
         // A killed export leaves its temporary files, and must not leave a count that describes another file.
         FileSystemDisk disk = new FileSystemDisk(directory);
         disk.listFiles().stream()
-                .filter(name -> name.matches("export-\\d+|trades\\.count|trades\\.csv.*\\.tmp"))
+                .filter(name -> name.matches("export-\\d+|trades\\.count|(trades|prices)\\.csv.*\\.tmp"))
                 .forEach(disk::deleteTree);
         Path partsDirectory = Files.createTempDirectory(directory, "export-");
         try (AtomicFile target = new AtomicFile(file)) {
@@ -77,6 +82,11 @@ final class TradeExport {
         } finally {
             IoUtil.delete(partsDirectory.toFile(), true);
         }
+        prices.writeFile(
+                directory.resolve("prices.csv"),
+                statusesByPrimary.values().stream()
+                        .flatMap(status -> status.symbols().stream())
+                        .toList());
         if (recoverySum != exportedRecoverySum) {
             TextFiles.write(recoveriesFile, recoverySum + "\n");
         }
@@ -89,7 +99,8 @@ final class TradeExport {
         return List.copyOf(statusesByPrimary.entrySet()).parallelStream()
                 .map(entry -> {
                     Path part = partsDirectory.resolve(entry.getKey().name());
-                    new PartitionTrades(part, config, entry.getKey()).exportTrades(entry.getValue(), timeout);
+                    prices.addAll(
+                            new PartitionTrades(part, config, entry.getKey()).exportTrades(entry.getValue(), timeout));
                     return part;
                 })
                 .toList();

@@ -16,6 +16,9 @@ import com.wakefield.wex.launcher.DirectoryOption;
 import com.wakefield.wex.marketdata.FeedTopology;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.auction.AuctionType;
+import com.wakefield.wex.protocol.auction.HaltReason;
+import com.wakefield.wex.protocol.auction.Imbalance;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
 import com.wakefield.wex.transport.Endpoint;
@@ -98,6 +101,7 @@ public final class BookCommand implements Runnable, FeedListener {
                 lastTrade,
                 book.getVolume(),
                 book.getTradeCount());
+        printAuction(output, book);
         output.printf(ROW_FORMAT + " | " + ROW_FORMAT + "%n", "orders", "quantity", "bid", "orders", "quantity", "ask");
         int levelCount = Math.max(book.getBids().getLevelCount(), book.getAsks().getLevelCount());
         for (int level = 0; level < levelCount; level++) {
@@ -121,6 +125,22 @@ public final class BookCommand implements Runnable, FeedListener {
     @Override
     public void onLoginRefused(String cause) {
         throw new IllegalStateException("a relay refused the login: " + cause);
+    }
+
+    private static void printAuction(PrintWriter output, Book book) {
+        if (book.getHaltReason() != HaltReason.NONE) {
+            output.println("halt reason " + EnumNames.format(book.getHaltReason()));
+        }
+        Imbalance imbalance = book.getImbalance();
+        if (imbalance.getType() != AuctionType.NONE) {
+            output.printf(
+                    "%s auction  indicative price %s  paired %d  %s surplus %d%n",
+                    EnumNames.format(imbalance.getType()),
+                    imbalance.getPrice() == 0 ? "none" : Prices.format(imbalance.getPrice()),
+                    imbalance.getPairedQuantity(),
+                    imbalance.getSurplus() < 0 ? "sell" : "buy",
+                    Math.abs(imbalance.getSurplus()));
+        }
     }
 
     private void requireBook() {

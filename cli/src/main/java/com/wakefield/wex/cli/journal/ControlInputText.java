@@ -8,6 +8,9 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LoginFlags;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.auction.HaltReason;
+import com.wakefield.wex.protocol.codec.AuctionRulesInputDecoder;
+import com.wakefield.wex.protocol.codec.AuctionStepInputDecoder;
 import com.wakefield.wex.protocol.codec.AuditInputDecoder;
 import com.wakefield.wex.protocol.codec.ContinueInputDecoder;
 import com.wakefield.wex.protocol.codec.DelistInputDecoder;
@@ -23,11 +26,13 @@ import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
 import com.wakefield.wex.protocol.codec.MemberNameInputDecoder;
 import com.wakefield.wex.protocol.codec.OperatorCancelInputDecoder;
 import com.wakefield.wex.protocol.codec.PartitionRulesInputDecoder;
+import com.wakefield.wex.protocol.codec.PreOpenInputDecoder;
 import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
 import com.wakefield.wex.protocol.codec.ReferencePriceInputDecoder;
 import com.wakefield.wex.protocol.codec.SessionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
+import com.wakefield.wex.protocol.codec.TimerInputDecoder;
 import com.wakefield.wex.protocol.history.History;
 
 /** An input other than an order message as text, with the session and the symbol that it names, or 0. */
@@ -90,7 +95,10 @@ record ControlInputText(int session, long symbol, String text) {
             }
             case HaltInputDecoder.TEMPLATE_ID -> {
                 HaltInputDecoder halt = input.decode(new HaltInputDecoder());
-                yield describeSymbolInput(Booleans.decode(halt.halted()) ? "halt" : "resume", halt.symbol(), "");
+                HaltReason reason = HaltReason.fromCode(halt.reason());
+                String fields = (reason == HaltReason.NONE ? "" : " reason=" + EnumNames.format(reason))
+                        + (halt.auctionDelayMs() == 0 ? "" : " auction_delay_ms=" + halt.auctionDelayMs());
+                yield describeSymbolInput(Booleans.decode(halt.halted()) ? "halt" : "resume", halt.symbol(), fields);
             }
             default -> new ControlInputText(0, Symbols.ALL, formatPartitionInput(input));
         };
@@ -160,6 +168,15 @@ record ControlInputText(int session, long symbol, String text) {
             case RecoveryInputDecoder.TEMPLATE_ID ->
                 "recovery number=" + input.decode(new RecoveryInputDecoder()).recoveryNumber();
             case ContinueInputDecoder.TEMPLATE_ID -> "continue-mass-cancel";
+            case PreOpenInputDecoder.TEMPLATE_ID -> "pre-open-market";
+            case AuctionStepInputDecoder.TEMPLATE_ID -> "auction-step";
+            case TimerInputDecoder.TEMPLATE_ID ->
+                "timer time_ns=" + input.decode(new TimerInputDecoder()).timeNs();
+            case AuctionRulesInputDecoder.TEMPLATE_ID -> {
+                AuctionRulesInputDecoder rules = input.decode(new AuctionRulesInputDecoder());
+                yield "auction-rules collar_basis_points=" + rules.collarBasisPoints() + " extension_ms="
+                        + rules.extensionMs();
+            }
             default -> "unknown type=" + input.getType() + " length=" + input.getLength();
         };
     }

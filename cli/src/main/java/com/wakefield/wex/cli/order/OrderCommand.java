@@ -24,7 +24,9 @@ import picocli.CommandLine.Parameters;
         subcommands = ReportsCommand.class)
 public final class OrderCommand {
     private static final Side[] SIDES = {Side.BUY, Side.SELL};
-    private static final TimeInForce[] TIMES_IN_FORCE = {TimeInForce.DAY, TimeInForce.IOC, TimeInForce.FOK};
+    private static final TimeInForce[] TIMES_IN_FORCE = {
+        TimeInForce.DAY, TimeInForce.IOC, TimeInForce.FOK, TimeInForce.ON_OPEN, TimeInForce.ON_CLOSE
+    };
 
     @Command(name = "enter", description = "Enters an order.")
     void enterOrder(
@@ -35,8 +37,9 @@ public final class OrderCommand {
             @Parameters(paramLabel = "PRICE", description = "The limit in dollars, or 'market'.") String priceText,
             @Option(
                             names = "--time-in-force",
-                            paramLabel = "day|ioc|fok",
-                            description = "Default: day, or ioc for a market order.")
+                            paramLabel = "day|ioc|fok|on-open|on-close",
+                            description =
+                                    "Default: day. A day market order rests only while its symbol collects for an auction.")
                     @Nullable
                     String timeInForceText,
             @Mixin EnterOptions options) {
@@ -45,8 +48,7 @@ public final class OrderCommand {
         Side side = EnumNames.parse(sideText, SIDES);
         long symbol = Symbols.encode(symbolText);
         boolean market = priceText.equalsIgnoreCase("market");
-        TimeInForce timeInForce =
-                EnumNames.parse(requireNonNullElse(timeInForceText, market ? "ioc" : "day"), TIMES_IN_FORCE);
+        TimeInForce timeInForce = EnumNames.parse(requireNonNullElse(timeInForceText, "day"), TIMES_IN_FORCE);
         if (market) {
             login.sendOrder((session, orderId) ->
                     session.enterMarket(orderId, symbol, side, quantity, timeInForce, flags, attributes));

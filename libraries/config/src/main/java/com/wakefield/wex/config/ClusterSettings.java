@@ -1,5 +1,6 @@
 package com.wakefield.wex.config;
 
+import com.wakefield.wex.protocol.auction.AuctionRules;
 import java.time.ZoneId;
 
 /**
@@ -17,6 +18,8 @@ import java.time.ZoneId;
  * @param timeZone the exchange's, for times of day such as those of ITCH
  * @param transitAllowanceMs how long an order may be on links, in syncs and in paused machines, besides its 5 ms in
  *     queues
+ * @param auctionCollarPercent how far from its reference an auction may trade before it is extended
+ * @param auctionExtensionSeconds how long an extended auction collects further orders
  */
 public record ClusterSettings(
         boolean syncBeforeAck,
@@ -30,11 +33,15 @@ public record ClusterSettings(
         boolean warmUp,
         int feedIntervalMs,
         ZoneId timeZone,
-        int transitAllowanceMs) {
+        int transitAllowanceMs,
+        int auctionCollarPercent,
+        int auctionExtensionSeconds) {
     /** Leaves most of the second in which a feed must catch up to the subscriber's own delays. */
     private static final int MAX_FEED_INTERVAL_MS = 250;
 
     private static final int MAX_TRANSIT_ALLOWANCE_MS = 10_000;
+    private static final int MAX_AUCTION_COLLAR_PERCENT = 100;
+    private static final int MAX_AUCTION_EXTENSION_SECONDS = 3_600;
 
     public static final ClusterSettings DEFAULTS = new ClusterSettings(
             true,
@@ -48,9 +55,13 @@ public record ClusterSettings(
             true,
             10,
             ZoneId.of("America/New_York"),
-            25);
+            25,
+            10,
+            10);
 
     public ClusterSettings {
+        requireInRange("auction_collar_percent", auctionCollarPercent, MAX_AUCTION_COLLAR_PERCENT);
+        requireInRange("auction_extension_seconds", auctionExtensionSeconds, MAX_AUCTION_EXTENSION_SECONDS);
         requirePositive("snapshot_interval_bytes", snapshotIntervalBytes);
         requirePositive("max_open_orders_per_session", maxOpenOrdersPerSession);
         requirePositive("max_open_orders", maxOpenOrders);
@@ -61,13 +72,20 @@ public record ClusterSettings(
         if (fixStateBytes < 0) {
             throw new IllegalArgumentException("fix_state_bytes = " + fixStateBytes + " must be at least 0");
         }
-        if (feedIntervalMs < 1 || feedIntervalMs > MAX_FEED_INTERVAL_MS) {
-            throw new IllegalArgumentException(
-                    "feed_interval_ms = " + feedIntervalMs + " must be from 1 to " + MAX_FEED_INTERVAL_MS);
-        }
+        requireInRange("feed_interval_ms", feedIntervalMs, MAX_FEED_INTERVAL_MS);
         if (transitAllowanceMs < 0 || transitAllowanceMs > MAX_TRANSIT_ALLOWANCE_MS) {
             throw new IllegalArgumentException(
                     "transit_allowance_ms = " + transitAllowanceMs + " must be from 0 to " + MAX_TRANSIT_ALLOWANCE_MS);
+        }
+    }
+
+    public AuctionRules getAuctionRules() {
+        return new AuctionRules(auctionCollarPercent * 100, auctionExtensionSeconds * 1_000);
+    }
+
+    private static void requireInRange(String key, int value, int maxValue) {
+        if (value < 1 || value > maxValue) {
+            throw new IllegalArgumentException(key + " = " + value + " must be from 1 to " + maxValue);
         }
     }
 

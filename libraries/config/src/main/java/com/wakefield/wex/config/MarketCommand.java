@@ -2,6 +2,8 @@ package com.wakefield.wex.config;
 
 import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.auction.AuctionInputs;
+import com.wakefield.wex.protocol.auction.HaltReason;
 import org.agrona.DirectBuffer;
 
 /**
@@ -9,10 +11,13 @@ import org.agrona.DirectBuffer;
  *
  * @param target a symbol, or the member of the kill switch; empty for the whole market
  * @param price of {@code SET_REFERENCE_PRICE}, in units of $0.0001
+ * @param reason of {@code HALT}
+ * @param auctionDelayMs of {@code RESUME}: how long orders are collected for a reopening auction, or 0 for none
  */
-public record MarketCommand(Action action, String target, int price) {
+public record MarketCommand(Action action, String target, int price, HaltReason reason, int auctionDelayMs) {
     /** {@code BLOCK} and {@code UNBLOCK} operate a member's kill switch. */
     public enum Action {
+        PRE_OPEN,
         OPEN,
         CLOSE,
         HALT,
@@ -29,6 +34,18 @@ public record MarketCommand(Action action, String target, int price) {
         this(action, target, 0);
     }
 
+    public MarketCommand(Action action, String target, int price) {
+        this(action, target, price, HaltReason.NONE, 0);
+    }
+
+    public static MarketCommand forHalt(String target, HaltReason reason) {
+        return new MarketCommand(Action.HALT, target, 0, reason, 0);
+    }
+
+    public static MarketCommand forResumption(String target, int auctionDelayMs) {
+        return new MarketCommand(Action.RESUME, target, 0, HaltReason.NONE, auctionDelayMs);
+    }
+
     public static MarketCommand forMarket(Action action) {
         return new MarketCommand(action, "");
     }
@@ -39,9 +56,9 @@ public record MarketCommand(Action action, String target, int price) {
     public DirectBuffer encodeInput() {
         return switch (action) {
             case OPEN, CLOSE -> ControlInputs.encodeMarketHours(action == Action.OPEN);
-            case HALT, RESUME ->
-                ControlInputs.encodeHalt(
-                        target.isEmpty() ? Symbols.ALL : Symbols.encode(target), action == Action.HALT);
+            case PRE_OPEN -> AuctionInputs.encodePreOpen();
+            case HALT -> AuctionInputs.encodeHalt(encodeTarget(), reason);
+            case RESUME -> AuctionInputs.encodeResumption(encodeTarget(), auctionDelayMs);
             case BLOCK, UNBLOCK ->
                 ControlInputs.encodeKillSwitch(MemberRules.createDefault(target).getMemberId(), action == Action.BLOCK);
             case RENUMBER -> ControlInputs.encodeRecovery(Integer.parseInt(target));
@@ -52,5 +69,9 @@ public record MarketCommand(Action action, String target, int price) {
                 yield ControlInputs.encodeReferencePrice(Symbols.encode(target), price);
             }
         };
+    }
+
+    private long encodeTarget() {
+        return target.isEmpty() ? Symbols.ALL : Symbols.encode(target);
     }
 }

@@ -6,14 +6,23 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * renamed-symbols.csv: the day's renames whose new symbol is listed. It is published with the listing, so whichever
- * command journals that also journals its halt.
+ * renamed-symbols.csv: the day's renames whose new symbol is listed, and its new issues. It is published with the
+ * listing, so whichever command journals that also journals its halt.
  */
 public final class RenamedSymbolsFile {
     public static final String NAME = "renamed-symbols.csv";
 
     /** One row. {@code halted} is the state in which {@code newSymbol} is listed. */
-    public record Rename(String oldSymbol, String newSymbol, boolean halted) {}
+    public record Rename(String oldSymbol, String newSymbol, boolean halted) {
+        /** Returns the row of a symbol that starts halted, and has no predecessor. */
+        public static Rename forNewIssue(String symbol) {
+            return new Rename("", symbol, true);
+        }
+
+        public boolean isNewIssue() {
+            return oldSymbol.isEmpty();
+        }
+    }
 
     private RenamedSymbolsFile() {}
 
@@ -32,8 +41,9 @@ public final class RenamedSymbolsFile {
         if (Files.exists(directory.resolve(NAME))) {
             try (CsvReader csv = CsvReader.open(directory.resolve(NAME), "old_symbol", "new_symbol", "halted")) {
                 while (csv.nextRow()) {
+                    int oldColumn = csv.findColumn("old_symbol");
                     renames.add(new Rename(
-                            csv.parseValue(csv.findColumn("old_symbol"), SymbolsFile::parseSymbol),
+                            csv.isEmpty(oldColumn) ? "" : csv.parseValue(oldColumn, SymbolsFile::parseSymbol),
                             csv.parseValue(csv.findColumn("new_symbol"), SymbolsFile::parseSymbol),
                             csv.getInt(csv.findColumn("halted"), 0, 1) == 1));
                 }

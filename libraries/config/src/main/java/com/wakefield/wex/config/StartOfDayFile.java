@@ -1,5 +1,6 @@
 package com.wakefield.wex.config;
 
+import com.wakefield.wex.protocol.auction.HaltReason;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,9 +16,12 @@ public final class StartOfDayFile {
         TextFiles.write(
                 file,
                 CsvText.format(
-                        List.of("action", "target"),
+                        List.of("action", "target", "reason"),
                         commands,
-                        command -> List.of(EnumNames.format(command.action()), command.target())));
+                        command -> List.of(
+                                EnumNames.format(command.action()),
+                                command.target(),
+                                command.reason() == HaltReason.NONE ? "" : EnumNames.format(command.reason()))));
     }
 
     static List<MarketCommand> read(Path file) {
@@ -33,9 +37,13 @@ public final class StartOfDayFile {
     }
 
     private static MarketCommand readCommand(CsvReader csv) {
+        int reasonColumn = csv.findColumn("reason");
         MarketCommand command = new MarketCommand(
                 csv.getEnum(csv.findColumn("action"), MarketCommand.Action.values()),
-                csv.getText(csv.findColumn("target")));
+                csv.getText(csv.findColumn("target")),
+                0,
+                csv.isEmpty(reasonColumn) ? HaltReason.NONE : csv.getEnum(reasonColumn, HaltReason.values()),
+                0);
         try {
             command.encodeInput();
         } catch (IllegalArgumentException e) {

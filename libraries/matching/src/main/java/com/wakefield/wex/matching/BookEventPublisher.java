@@ -2,19 +2,25 @@ package com.wakefield.wex.matching;
 
 import com.wakefield.wex.matching.book.Order;
 import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.protocol.auction.AuctionType;
+import com.wakefield.wex.protocol.auction.Imbalance;
 import com.wakefield.wex.protocol.codec.Side;
 import org.jspecify.annotations.Nullable;
 
 /** Translates changes of orders and statuses into calls of the {@link BookListener}, if there is one. */
-final class BookEventPublisher {
+public final class BookEventPublisher {
     private @Nullable BookListener listener;
 
     void setListener(@Nullable BookListener listener) {
         this.listener = listener;
     }
 
+    public boolean hasListener() {
+        return listener != null;
+    }
+
     void publishAddition(long order) {
-        if (listener != null) {
+        if (listener != null && Order.isDisplayed(order)) {
             listener.onOrderAdded(
                     Order.getListingIndex(order),
                     Order.getExchangeOrderId(order),
@@ -37,7 +43,7 @@ final class BookEventPublisher {
 
     /** Publishes a reduction or a deletion, or nothing if {@code canceledQuantity} is 0. */
     void publishReduction(long order, int canceledQuantity) {
-        if (listener == null || canceledQuantity == 0) {
+        if (listener == null || canceledQuantity == 0 || !Order.isDisplayed(order)) {
             return;
         }
         if (Order.getOpenQuantity(order) == 0) {
@@ -63,6 +69,25 @@ final class BookEventPublisher {
                     Side.get(Order.getSide(order)),
                     Order.getPrice(order),
                     Order.getOpenQuantity(order));
+        }
+    }
+
+    void publishAuctionExecution(long order, int price, int quantity, long matchId) {
+        if (listener != null && Order.isDisplayed(order)) {
+            listener.onOrderExecutedInAuction(
+                    Order.getListingIndex(order), Order.getExchangeOrderId(order), price, quantity, matchId);
+        }
+    }
+
+    public void publishAuction(OrderBook book, AuctionType type, int price, long quantity, long lastMatchId) {
+        if (listener != null) {
+            listener.onAuction(book, type, price, quantity, lastMatchId);
+        }
+    }
+
+    public void publishImbalance(OrderBook book, Imbalance imbalance) {
+        if (listener != null && imbalance.getType() != AuctionType.NONE) {
+            listener.onImbalance(book, imbalance);
         }
     }
 

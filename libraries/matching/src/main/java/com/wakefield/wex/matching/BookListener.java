@@ -1,10 +1,12 @@
 package com.wakefield.wex.matching;
 
 import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.protocol.auction.AuctionType;
+import com.wakefield.wex.protocol.auction.Imbalance;
 import com.wakefield.wex.protocol.codec.Side;
 
 /**
- * Receives each change of the resting orders. The order methods correspond to the Nasdaq ITCH messages A, E, X, D and
+ * Receives each change of the displayed orders. The order methods correspond to the Nasdaq ITCH messages A, E, X, D and
  * U. A replace that trades is a deletion, then executions, then an addition if a remainder rests.
  *
  * <p>{@code listingIndex} is the index in {@link MatchingEngine#getBooks()}. Passing the book would cost a cache miss.
@@ -26,7 +28,22 @@ public interface BookListener {
     void onOrderReplaced(
             int listingIndex, long previousExchangeOrderId, long exchangeOrderId, Side side, int price, int quantity);
 
-    /** {@link OrderBook#getStatus()} has changed. That is an event of the symbol, with its own sequence number. */
+    /** Like {@link #onOrderExecuted}, at an auction's price. Both orders of a trade can have this call. */
+    default void onOrderExecutedInAuction(
+            int listingIndex, long exchangeOrderId, int price, int quantity, long matchId) {
+        onOrderExecuted(listingIndex, exchangeOrderId, price, quantity, matchId);
+    }
+
+    /** Follows the last trade of an auction. {@code quantity} includes the orders that are not displayed. */
+    default void onAuction(OrderBook book, AuctionType type, int price, long quantity, long lastMatchId) {}
+
+    /** Comes each second of the journaled time, for each symbol that collects orders or has on-close orders. */
+    default void onImbalance(OrderBook book, Imbalance imbalance) {}
+
+    /**
+     * {@link OrderBook#getStatus()} or its reason has changed. That is an event of the symbol, with its own sequence
+     * number.
+     */
     default void onStatusChanged(OrderBook book) {}
 
     /** The status of the whole market has changed. {@link #onStatusChanged} follows for each affected book. */

@@ -7,7 +7,8 @@ import com.wakefield.wex.matching.book.BookSide;
 import com.wakefield.wex.matching.book.Level;
 import com.wakefield.wex.matching.book.Order;
 import com.wakefield.wex.matching.book.OrderList;
-import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.matching.book.OrderQueue;
+import com.wakefield.wex.protocol.MarketStatus;
 import java.util.Collections;
 
 /** Checks that the redundant structures of a {@link MarketState} agree. */
@@ -49,10 +50,19 @@ final class InvariantValidator {
                 "a book's listing index", state.bookTable.findListingIndex(book.getSymbol()), book.getListingIndex());
         long bids = Book.getSide(book.getAddress(), Request.BUY);
         long offers = Book.getSide(book.getAddress(), Request.SELL);
-        long orderCount = validateSide(bids) + validateSide(offers);
+        long orderCount = 0;
+        for (OrderQueue queue : book.getQueues()) {
+            orderCount += validateSide(Book.getSide(book.getQueueAddress(queue), Request.BUY));
+            orderCount += validateSide(Book.getSide(book.getQueueAddress(queue), Request.SELL));
+        }
+        // The close can leave a crossed book to its mass cancels.
+        boolean mayBeCrossed = book.status != MarketStatus.OPEN
+                || (state.rules.hasAuctionOrders() && !state.cancelingSessions.isEmpty());
         int bestBidKey = BookSide.getBestKey(bids);
         require(
-                bestBidKey == BookSide.NO_KEY || !BookSide.isCrossedBy(offers, BookSide.toPrice(bids, bestBidKey)),
+                mayBeCrossed
+                        || bestBidKey == BookSide.NO_KEY
+                        || !BookSide.isCrossedBy(offers, BookSide.toPrice(bids, bestBidKey)),
                 "the best bid is below the best offer");
         return orderCount;
     }
@@ -78,7 +88,7 @@ final class InvariantValidator {
             long order = state.orders.getAddress(handle);
             requireEqual("the side of a level's order", state.getBookSide(order), side);
             requireEqual("the price of a level's order", Order.getPrice(order), BookSide.toPrice(side, key));
-            require(Prices.isValid(Order.getPrice(order)), "an order's price is valid");
+            require(Order.getQueue(order).isValidPrice(Order.getPrice(order)), "an order's price is valid");
             require(Order.getOpenQuantity(order) > 0, "a resting order has open shares");
             require(Order.getExchangeOrderId(order) > previousExchangeOrderId, "a level is in time priority");
             previousExchangeOrderId = Order.getExchangeOrderId(order);

@@ -1,15 +1,17 @@
 package com.wakefield.wex.matching;
 
-import com.wakefield.wex.matching.book.Book;
+import com.wakefield.wex.matching.auction.AuctionRunner;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LoginFlags;
 import com.wakefield.wex.protocol.MarketRules;
-import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.SessionRules;
-import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.auction.AuctionRules;
+import com.wakefield.wex.protocol.auction.HaltReason;
+import com.wakefield.wex.protocol.codec.AuctionRulesInputDecoder;
+import com.wakefield.wex.protocol.codec.AuctionStepInputDecoder;
 import com.wakefield.wex.protocol.codec.AuditInputDecoder;
 import com.wakefield.wex.protocol.codec.ContinueInputDecoder;
 import com.wakefield.wex.protocol.codec.DelistInputDecoder;
@@ -24,12 +26,14 @@ import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
 import com.wakefield.wex.protocol.codec.MemberNameInputDecoder;
 import com.wakefield.wex.protocol.codec.OperatorCancelInputDecoder;
 import com.wakefield.wex.protocol.codec.PartitionRulesInputDecoder;
+import com.wakefield.wex.protocol.codec.PreOpenInputDecoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
 import com.wakefield.wex.protocol.codec.ReferencePriceInputDecoder;
 import com.wakefield.wex.protocol.codec.SessionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
+import com.wakefield.wex.protocol.codec.TimerInputDecoder;
 import java.util.List;
 
 /** Applies the inputs that are not order messages: logins, reference data and operators' commands. */
@@ -38,11 +42,14 @@ final class MarketControl {
     private final MassCanceler massCanceler;
     private final OperatorCanceler operatorCanceler;
     private final ReportWriter reports;
-    private final BookEventPublisher bookEvents;
+    private final StatusControl statuses;
+    private final AuctionRunner auctions;
+    private final TimerInputDecoder timerDecoder = new TimerInputDecoder();
     private final MarkInputDecoder markDecoder = new MarkInputDecoder();
 
     MarketControl(
             MarketState state,
+            Matcher matcher,
             MassCanceler massCanceler,
             OperatorCanceler operatorCanceler,
             ReportWriter reports,
@@ -51,7 +58,8 @@ final class MarketControl {
         this.massCanceler = massCanceler;
         this.operatorCanceler = operatorCanceler;
         this.reports = reports;
-        this.bookEvents = bookEvents;
+        statuses = new StatusControl(state, reports, bookEvents);
+        auctions = new AuctionRunner(state, matcher, massCanceler, statuses, bookEvents);
     }
 
     void applyInput(Frame input) {
@@ -72,7 +80,13 @@ final class MarketControl {
                 findOrAddSession(name.session()).setMemberName(name.member());
             }
             case MarketHoursInputDecoder.TEMPLATE_ID -> onMarketHours(input.decode(new MarketHoursInputDecoder()));
-            case HaltInputDecoder.TEMPLATE_ID -> onHalt(input.decode(new HaltInputDecoder()));
+            case HaltInputDecoder.TEMPLATE_ID -> statuses.applyHalt(input.decode(new HaltInputDecoder()));
+            case PreOpenInputDecoder.TEMPLATE_ID -> statuses.openMarket(true);
+            case AuctionStepInputDecoder.TEMPLATE_ID -> auctions.runStep();
+            case TimerInputDecoder.TEMPLATE_ID ->
+                auctions.advanceTime(input.decode(timerDecoder).timeNs());
+            case AuctionRulesInputDecoder.TEMPLATE_ID ->
+                state.auctions.rules = AuctionRules.decode(input.decode(new AuctionRulesInputDecoder()));
             case KillSwitchInputDecoder.TEMPLATE_ID -> onKillSwitch(input.decode(new KillSwitchInputDecoder()));
             case OperatorCancelInputDecoder.TEMPLATE_ID ->
                 operatorCanceler.applyCancel(input.decode(new OperatorCancelInputDecoder()));
@@ -165,12 +179,16 @@ final class MarketControl {
         OrderBook book = state.findBook(input.symbol());
         if (book != null) {
             book.isDelisted = Booleans.decode(input.delisted());
-            updateStatus(book);
+            statuses.updateStatus(book);
         }
     }
 
     private void onSymbolRules(SymbolRulesInputDecoder input) {
+        boolean startsHalted = input.haltReason() != 0 && state.findBook(input.symbol()) == null;
         OrderBook book = state.findOrAddBook(input.symbol(), input.referencePrice());
+        if (startsHalted) {
+            statuses.haltNewListing(book, HaltReason.fromCode(input.haltReason()));
+        }
         book.collarBasisPoints = input.collarBasisPoints();
         state.updateRestrictions(book);
     }
@@ -197,20 +215,11 @@ final class MarketControl {
     }
 
     private void onMarketHours(MarketHoursInputDecoder input) {
-        boolean wasClosed = state.isMarketClosed;
-        setMarketStatus(!Booleans.decode(input.open()), state.isMarketHalted);
-        if (state.isMarketClosed && !wasClosed) {
-            massCanceler.cancelOpenOrders(state.getSessions(), Reason.MARKET_CLOSED);
-        }
-    }
-
-    private void onHalt(HaltInputDecoder input) {
-        OrderBook book = state.findBook(input.symbol());
-        if (input.symbol() == Symbols.ALL) {
-            setMarketStatus(state.isMarketClosed, Booleans.decode(input.halted()));
-        } else if (book != null) {
-            book.isHalted = Booleans.decode(input.halted());
-            updateStatus(book);
+        if (Booleans.decode(input.open())) {
+            statuses.openMarket(false);
+        } else if (!state.isMarketClosed) {
+            statuses.closeMarket();
+            auctions.expireOrdersIfDue();
         }
     }
 
@@ -256,13 +265,14 @@ final class MarketControl {
             state.matchCount = Recoveries.moveCounter(state.matchCount, recoveryNumber);
         }
         for (OrderBook book : state.books) {
-            recordStatusEvent(book, Recoveries.moveCounter(book.getSymbolSequence(), recoveryNumber) + 1);
+            statuses.recordStatusEvent(book, Recoveries.moveCounter(book.getSymbolSequence(), recoveryNumber) + 1);
         }
         for (Session session : state.getSessions()) {
             if (session.rules != null || state.rules.recoversLaterNumbers()) {
                 reportRecovery(session);
             }
         }
+        auctions.continueAuction(Integer.MAX_VALUE);
         // A lost entry may have canceled or filled any open order, so none may remain for the next input to trade with.
         massCanceler.cancelOpenOrders(state.getSessions(), Reason.PARTITION_RECOVERED);
         while (!state.cancelingSessions.isEmpty()) {
@@ -275,28 +285,5 @@ final class MarketControl {
         session.lastReportSequence = Recoveries.moveCounter(survivingSequence, state.recoveryNumber);
         reports.reportRecovery(session, survivingSequence);
         session.survivingSequencesByNotice.put(session.lastReportSequence, survivingSequence);
-    }
-
-    private void setMarketStatus(boolean isClosed, boolean isHalted) {
-        MarketStatus previousStatus = state.getMarketStatus();
-        state.isMarketClosed = isClosed;
-        state.isMarketHalted = isHalted;
-        if (state.getMarketStatus() != previousStatus) {
-            bookEvents.publishMarketStatus(state.getMarketStatus());
-        }
-        state.books.forEach(this::updateStatus);
-    }
-
-    private void updateStatus(OrderBook book) {
-        MarketStatus previousStatus = book.status;
-        state.updateRestrictions(book);
-        if (book.status != previousStatus) {
-            recordStatusEvent(book, book.getSymbolSequence() + 1);
-        }
-    }
-
-    private void recordStatusEvent(OrderBook book, long symbolSequence) {
-        Book.setLastEvent(book.getAddress(), symbolSequence, reports.getTimestampNs());
-        bookEvents.publishStatus(book);
     }
 }

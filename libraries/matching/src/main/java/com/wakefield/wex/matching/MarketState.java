@@ -1,5 +1,6 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.matching.auction.AuctionSchedule;
 import com.wakefield.wex.matching.book.Book;
 import com.wakefield.wex.matching.book.BookTable;
 import com.wakefield.wex.matching.book.NativeMemory;
@@ -7,6 +8,7 @@ import com.wakefield.wex.matching.book.Order;
 import com.wakefield.wex.matching.book.OrderExtensions;
 import com.wakefield.wex.matching.book.OrderIndex;
 import com.wakefield.wex.matching.book.OrderList;
+import com.wakefield.wex.matching.book.OrderQueue;
 import com.wakefield.wex.matching.book.PriceLevels;
 import com.wakefield.wex.matching.book.PriceTrie;
 import com.wakefield.wex.matching.book.RecordPool;
@@ -17,6 +19,7 @@ import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.SessionRules;
+import com.wakefield.wex.protocol.auction.HaltReason;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,6 +46,7 @@ public final class MarketState implements AutoCloseable {
     public final PriceLevels levels = new PriceLevels(memory, orders, trie);
     public final OrderIndex orderIndex = new OrderIndex(memory, orders);
     public final List<OrderBook> books = new ArrayList<>();
+    public final AuctionSchedule auctions = new AuctionSchedule();
     public final LongHashSet blockedMemberIds = new LongHashSet();
     public final LongHashSet commandIds = new LongHashSet();
 
@@ -68,6 +72,7 @@ public final class MarketState implements AutoCloseable {
     public int recoveryNumber;
     public boolean isMarketClosed;
     public boolean isMarketHalted;
+    public HaltReason marketHaltReason = HaltReason.NONE;
 
     private @Nullable Session[] sessions = new Session[0];
 
@@ -81,7 +86,8 @@ public final class MarketState implements AutoCloseable {
         OrderBook book = findBook(symbol);
         if (book == null) {
             int listingIndex = bookTable.addBook(symbol);
-            book = new OrderBook(levels, bookTable.getAddress(listingIndex), listingIndex, referencePrice);
+            book = new OrderBook(
+                    levels, auctions.running, bookTable.getAddress(listingIndex), listingIndex, referencePrice);
             if (rules.recoversLaterNumbers()) {
                 // A lost entry may have listed the symbol.
                 Book.setLastEvent(book.getAddress(), Recoveries.moveCounter(0, recoveryNumber), 0);
@@ -97,15 +103,29 @@ public final class MarketState implements AutoCloseable {
         if (isMarketClosed) {
             return MarketStatus.CLOSED;
         }
-        return isMarketHalted ? MarketStatus.HALTED : MarketStatus.OPEN;
+        if (isMarketHalted) {
+            return MarketStatus.HALTED;
+        }
+        return auctions.isPreOpen ? MarketStatus.PRE_OPEN : MarketStatus.OPEN;
+    }
+
+    /** Returns whether {@code book} may not trade, whatever the market's hours. */
+    boolean isSuspended(OrderBook book) {
+        return isMarketHalted || book.isHalted || book.isDelisted;
     }
 
     /** Call this after a change of the market's status, or of the halt, the collar or the listing of {@code book}. */
     public void updateRestrictions(OrderBook book) {
-        if (isMarketClosed || book.isDelisted) {
-            book.status = MarketStatus.CLOSED;
-        } else {
-            book.status = book.isHalted ? MarketStatus.HALTED : getMarketStatus();
+        MarketStatus baseStatus = isSuspended(book) ? MarketStatus.HALTED : MarketStatus.OPEN;
+        MarketStatus status = auctions.updateBook(
+                book, isMarketClosed || book.isDelisted ? MarketStatus.CLOSED : baseStatus, isSuspended(book));
+        if (!book.isAuctionRunning()) {
+            book.status = status;
+            book.statusReason = switch (status) {
+                case HALTED -> book.isHalted ? book.ownHaltReason : marketHaltReason;
+                case PRE_OPEN, REOPENING -> book.pendingAuction.getReason();
+                case OPEN, CLOSED -> HaltReason.NONE;
+            };
         }
         restrictedBooks.set(book.getListingIndex(), book.status != MarketStatus.OPEN || book.collarBasisPoints != 0);
     }
@@ -216,7 +236,33 @@ public final class MarketState implements AutoCloseable {
     }
 
     public long getBookSide(long order) {
-        return Book.getSide(bookTable.getAddress(Order.getListingIndex(order)), Order.getSide(order));
+        return getBookSide(bookTable.getAddress(Order.getListingIndex(order)), order);
+    }
+
+    /** Returns the side that {@code order} rests in. {@code book} is its symbol's record. */
+    long getBookSide(long book, long order) {
+        long queue = Order.isDisplayed(order)
+                ? book
+                : books.get(Order.getListingIndex(order)).getQueueAddress(Order.getQueue(order));
+        return Book.getSide(queue, Order.getSide(order));
+    }
+
+    /** Moves an order that is in no level to {@code queue}. */
+    public void assignQueue(long order, OrderQueue queue) {
+        OrderBook book = books.get(Order.getListingIndex(order));
+        if (queue != OrderQueue.DISPLAYED && !book.hasUndisplayedQueues()) {
+            book.undisplayedQueues = Book.allocateQueues(memory, book.getSymbol());
+        }
+        Order.setQueue(order, queue);
+    }
+
+    public long getLastMatchId() {
+        return MarketRules.composeExchangeId(partition, matchCount);
+    }
+
+    /** Returns a bound above the ID of every session. */
+    int getSessionIdLimit() {
+        return sessions.length;
     }
 
     /** Moves exchange order IDs and match IDs past those that lost entries can have used until {@code timestampNs}. */

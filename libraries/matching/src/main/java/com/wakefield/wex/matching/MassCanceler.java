@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Removes the orders that mass cancels cover, in steps of bounded size. Until then, the {@link Matcher} keeps those
  * orders from trading.
  */
-final class MassCanceler {
+public final class MassCanceler {
     private final MarketState state;
     private final Matcher matcher;
     private final ReportWriter reports;
@@ -53,7 +53,7 @@ final class MassCanceler {
      * Cancels the open orders of {@code sessions} on the exchange's initiative. Only the first session that has any
      * runs a step now, which bounds the work of this input.
      */
-    void cancelOpenOrders(List<Session> sessions, Reason reason) {
+    public void cancelOpenOrders(List<Session> sessions, Reason reason) {
         cancelOpenOrders(sessions, null, reason);
     }
 
@@ -94,6 +94,29 @@ final class MassCanceler {
         }
     }
 
+    /** Removes up to {@code maxCount} covered orders of one symbol, by session, and returns their number. */
+    public int removeCoveredOrders(int listingIndex, int maxCount) {
+        int count = 0;
+        for (int id = 0; state.hasCoveredOrders() && id < state.getSessionIdLimit(); id++) {
+            Session session = state.findSession(id);
+            while (count < maxCount && session != null && removeOldestIfCovered(session, listingIndex)) {
+                count++;
+            }
+        }
+        return count;
+    }
+
+    /** A mass cancel covers the orders up to an ID, so the covered ones start the session's list. */
+    private boolean removeOldestIfCovered(Session session, int listingIndex) {
+        int handle = session.massCancels.size() == 0 ? RecordPool.NULL : session.getOldestOrder(listingIndex);
+        MassCancel massCancel =
+                handle == RecordPool.NULL ? null : state.findCoveringMassCancel(state.orders.getAddress(handle));
+        if (massCancel != null) {
+            matcher.cancelCoveredOrder(handle, massCancel);
+        }
+        return massCancel != null;
+    }
+
     private static long getMaxCoveredOrderId(Session session, Request request) {
         long earlierLoginsMark = request.firstLoginNumber == 0
                 ? 0
@@ -123,7 +146,8 @@ final class MassCanceler {
             int handle = session.getOldestOrder(massCancel.nextListingIndex);
             if (handle == RecordPool.NULL || !massCancel.coversOrderId(state.orders.getAddress(handle))) {
                 massCancel.nextListingIndex++;
-            } else if (massCancel.canceledCount == stepEndCount) {
+            } else if (massCancel.canceledCount == stepEndCount
+                    || massCancel.nextListingIndex == state.auctions.running.listingIndex) {
                 return false;
             } else {
                 matcher.cancelCoveredOrder(handle, massCancel);

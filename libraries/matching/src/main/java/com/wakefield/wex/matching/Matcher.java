@@ -15,7 +15,7 @@ import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
 
 /** Applies enters, replaces and cancels to a book. */
-final class Matcher {
+public final class Matcher {
     private final MarketState state;
     private final RecordPool orders;
     private final ReportWriter reports;
@@ -25,6 +25,7 @@ final class Matcher {
     private final SweepPreview preview;
     private final BookEventPublisher bookEvents;
     private final TradeExecutor trades;
+    private final OrderCollector collector;
 
     Matcher(MarketState state, ReportWriter reports, BookEventPublisher bookEvents, SweepMeter meter) {
         this.state = state;
@@ -32,10 +33,15 @@ final class Matcher {
         this.reports = reports;
         this.bookEvents = bookEvents;
         trades = new TradeExecutor(state, reports, bookEvents);
+        collector = new OrderCollector(state, bookEvents);
         sweepPrefetcher = new SweepPrefetcher(state);
         this.meter = meter;
         preview = new SweepPreview(state, sweepPrefetcher, meter);
         protections = new Protections(state, preview, meter);
+    }
+
+    public TradeExecutor getTradeExecutor() {
+        return trades;
     }
 
     void enterOrder(Session session, Request request) {
@@ -43,6 +49,10 @@ final class Matcher {
         Reason reason = checkEnter(session, request);
         if (reason != Reason.NONE) {
             reports.reportRefused(session, request, ReportType.REJECTED, reason);
+            return;
+        }
+        if (collector.collectsEnter(request)) {
+            collectOrder(session, request, book);
             return;
         }
         long oppositeSide = Book.getOppositeSide(book, request.side);
@@ -55,17 +65,7 @@ final class Matcher {
 
         int price = request.price;
         int handle = orders.allocate();
-        long order = orders.getAddress(handle);
-        Order.initialize(order, session.id, request.orderId, request.listingIndex, request.side, request.flags);
-        Order.setOrderId(order, request.orderId);
-        Order.setExchangeOrderId(order, state.assignExchangeOrderId());
-        Order.setOpenQuantity(order, request.quantity);
-        Order.setFilledQuantity(order, 0);
-        if (request.hasAttributes) {
-            state.extensions.addExtension(order, request.getAttributes());
-        }
-        Book.recordEvent(book, reports.getTimestampNs());
-        reports.reportAccepted(session, book, order, price);
+        long order = acceptOrder(session, request, book, handle);
 
         if (!request.mayRest()) {
             matchImmediateOrder(session, request, book, order, limitKey);
@@ -78,6 +78,52 @@ final class Matcher {
             bookEvents.publishAddition(order);
         } else {
             state.freeOrder(handle, order);
+        }
+    }
+
+    private void collectOrder(Session session, Request request, long book) {
+        Reason reason = collector.checkEnter(session, request);
+        if (reason == Reason.NONE) {
+            int handle = orders.allocate();
+            collector.addOrder(session, request, handle, acceptOrder(session, request, book, handle));
+        } else {
+            reports.reportRefused(session, request, ReportType.REJECTED, reason);
+        }
+    }
+
+    /** Initializes the record {@code handle}, reports the order as accepted, and returns its address. */
+    private long acceptOrder(Session session, Request request, long book, int handle) {
+        long order = orders.getAddress(handle);
+        Order.initialize(order, session.id, request.orderId, request.listingIndex, request.side, request.flags);
+        Order.setOrderId(order, request.orderId);
+        Order.setExchangeOrderId(order, state.assignExchangeOrderId());
+        Order.setOpenQuantity(order, request.quantity);
+        Order.setFilledQuantity(order, 0);
+        if (request.hasAttributes) {
+            state.extensions.addExtension(order, request.getAttributes());
+        }
+        Book.recordEvent(book, reports.getTimestampNs());
+        reports.reportAccepted(session, book, order, request.price);
+        return order;
+    }
+
+    /** Answers the oldest cancel that has waited for the auction of {@code book}. */
+    public void applyDeferredCancel(OrderBook book) {
+        Request cancel = state.auctions.running.deferredCancels.removeOldest(book);
+        if (cancel.action != Request.CANCEL) {
+            cancelForOperator(book, cancel.session, cancel.firstOrderId);
+            return;
+        }
+        cancel.bucket = state.orderIndex.getBucket(cancel.session, cancel.firstOrderId);
+        reports.beginAnswer(cancel.requestId, cancel.queuedUs);
+        cancelOrder(state.getSession(cancel.session), cancel);
+    }
+
+    /** Has no effect unless the order is open in {@code book}. */
+    void cancelForOperator(OrderBook book, int session, long firstOrderId) {
+        int handle = state.orderIndex.find(session, firstOrderId);
+        if (handle != NULL && Order.getListingIndex(orders.getAddress(handle)) == book.getListingIndex()) {
+            cancelRestingOrder(book.getAddress(), handle, Reason.OPERATOR_CANCEL);
         }
     }
 
@@ -99,7 +145,7 @@ final class Matcher {
     }
 
     /** Cancels all shares of a resting order that no request names. */
-    void cancelRestingOrder(long book, int handle, Reason reason) {
+    public void cancelRestingOrder(long book, int handle, Reason reason) {
         long order = orders.getAddress(handle);
         cancelDownTo(
                 state.getSession(Order.getSession(order)), book, state.orderIndex.getBucket(order), handle, 0, reason);
@@ -108,7 +154,7 @@ final class Matcher {
     /** Cancels the shares of a resting order that exceed {@code totalQuantity}, earlier fills included. */
     private void cancelDownTo(Session session, long book, long bucket, int handle, int totalQuantity, Reason reason) {
         long order = orders.getAddress(handle);
-        long side = Book.getSide(book, Order.getSide(order));
+        long side = state.getBookSide(book, order);
         int price = Order.getPrice(order);
         int canceledQuantity = Math.max(0, Order.getOpenQuantity(order) - getUnfilledQuantity(order, totalQuantity));
         state.levels.reduceOrder(side, order, canceledQuantity);
@@ -138,12 +184,14 @@ final class Matcher {
         int limitKey = BookSide.toKey(oppositeSide, request.price);
         int openQuantity = getUnfilledQuantity(order, request.quantity);
         int sweepQuantity = state.rules.checksWholeSweep() ? openQuantity : request.quantity;
+        boolean isCollected = collector.collectsReplace(order);
         if (BookSide.getBestKey(oppositeSide) <= limitKey
+                && !isCollected
                 && sweepQuantity > 0
                 && !prepareSweep(session, request, sweepQuantity, oppositeSide, Order.getFlags(order), limitKey)) {
             return;
         }
-        long side = Book.getSide(book, Order.getSide(order));
+        long side = state.getBookSide(book, order);
         int price = request.price;
         int canceledQuantity = Order.getOpenQuantity(order) - openQuantity;
         long previousOrderId = Order.getOrderId(order);
@@ -160,13 +208,17 @@ final class Matcher {
             Order.setOpenQuantity(order, openQuantity);
             Order.setExchangeOrderId(order, state.assignExchangeOrderId());
             reports.reportReplaced(session, book, order, request.quantity, price, previousOrderId);
-            reenterOrder(session, book, handle, price, previousExchangeOrderId);
+            if (isCollected) {
+                collector.requeueOrder(handle, order, price, previousExchangeOrderId);
+            } else {
+                reenterOrder(session, book, handle, price, previousExchangeOrderId);
+            }
         }
         state.releaseIfClosed(session, request.bucket, handle, order);
     }
 
     private Reason checkEnter(Session session, Request request) {
-        Reason reason = RequestValidator.validateEnter(request);
+        Reason reason = RequestValidator.validateEnter(request, state.rules);
         if (reason != Reason.NONE) {
             return reason;
         }

@@ -1,5 +1,6 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.matching.auction.AuctionPricer;
 import com.wakefield.wex.matching.book.Level;
 import com.wakefield.wex.matching.book.Order;
 import com.wakefield.wex.matching.book.OrderExtensions;
@@ -15,6 +16,8 @@ import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.SessionRules;
+import com.wakefield.wex.protocol.auction.AuctionRules;
+import com.wakefield.wex.protocol.auction.Imbalance;
 import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.PackedOrdersInputDecoder;
@@ -58,6 +61,7 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
     private final MarketState state = new MarketState();
     private final List<OrderBook> books = Collections.unmodifiableList(state.books);
     private final Frame entryInput = new Frame();
+    private final AuctionPricer auctionPricer = new AuctionPricer(state);
     private final ReportWriter reports;
     private final BookEventPublisher bookEvents = new BookEventPublisher();
     private final MarketControl control;
@@ -73,7 +77,7 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
         Matcher matcher = new Matcher(state, reports, bookEvents, sweepMeter);
         MassCanceler massCanceler = new MassCanceler(state, matcher, reports);
         control = new MarketControl(
-                state, massCanceler, new OperatorCanceler(state, matcher, massCanceler), reports, bookEvents);
+                state, matcher, massCanceler, new OperatorCanceler(state, matcher, massCanceler), reports, bookEvents);
         requests = new RequestQueue(state, matcher, massCanceler, sweepMeter, reports);
     }
 
@@ -116,6 +120,33 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
     /** Returns whether the primary has to journal a {@code ContinueInput}. */
     public boolean hasUnfinishedMassCancel() {
         return !state.cancelingSessions.isEmpty();
+    }
+
+    /** Returns the inputs that the primary has to journal by itself, as bits of {@link PendingWork}. */
+    public int getPendingWork() {
+        return (hasUnfinishedMassCancel() ? PendingWork.MASS_CANCEL_STEP : 0)
+                | (state.auctions.needsStep() ? PendingWork.AUCTION_STEP : 0)
+                | (state.auctions.needsTimer() ? PendingWork.TIMER : 0);
+    }
+
+    /** Returns whether an auction is due or running, or the close has yet to start expiring the orders. */
+    public boolean needsAuctionStep() {
+        return state.auctions.needsStep();
+    }
+
+    /** Returns the journaled monotonic time, which is 0 before the first {@code TimerInput}. */
+    public long getMonotonicTimeNs() {
+        return state.auctions.timeNs;
+    }
+
+    public AuctionRules getAuctionRules() {
+        return state.auctions.rules;
+    }
+
+    /** Returns what the next auction of {@code book} would do now. The result is valid until the next call. */
+    public Imbalance computeImbalance(OrderBook book) {
+        checkUsable();
+        return auctionPricer.computeImbalance(book);
     }
 
     /** Returns the trading day as YYYYMMDD, or 0 before the {@code StartDayInput}. */
@@ -195,6 +226,11 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
         return state.getMarketStatus();
     }
 
+    /** Returns whether the market is in its pre-open, halted or not. */
+    public boolean isPreOpen() {
+        return state.auctions.isPreOpen;
+    }
+
     public List<Long> getBlockedMemberIds() {
         return List.copyOf(state.blockedMemberIds);
     }
@@ -237,24 +273,25 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
     }
 
     /**
-     * Visits the resting orders among {@code maxCount} order records from {@code startIndex}, which is 0 at first. An
+     * Visits the displayed orders among {@code maxCount} order records from {@code startIndex}, which is 0 at first. An
      * order keeps its index while it rests, so inputs may be applied between the calls of one scan.
      *
      * @return the next {@code startIndex}, or -1 after the last record
      */
     public int scanOrders(int startIndex, int maxCount, OrderScanVisitor visitor) {
-        return scanRecords(
-                startIndex,
-                maxCount,
-                order -> visitor.onOrder(
+        return scanRecords(startIndex, maxCount, order -> {
+            if (Order.isDisplayed(order)) {
+                visitor.onOrder(
                         Order.getListingIndex(order),
                         Order.getExchangeOrderId(order),
                         Side.get(Order.getSide(order)),
                         Order.getPrice(order),
-                        Order.getOpenQuantity(order)));
+                        Order.getOpenQuantity(order));
+            }
+        });
     }
 
-    /** Like {@link #scanOrders}, but passes on only the order that has {@code exchangeOrderId}. */
+    /** Like {@link #scanOrders}, but passes on only the order that has {@code exchangeOrderId}, displayed or not. */
     public int findOrder(long exchangeOrderId, int startIndex, int maxCount, Consumer<OpenOrder> consumer) {
         return scanRecords(startIndex, maxCount, order -> {
             if (Order.getExchangeOrderId(order) == exchangeOrderId) {

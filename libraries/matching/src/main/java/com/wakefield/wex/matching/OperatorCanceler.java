@@ -1,7 +1,5 @@
 package com.wakefield.wex.matching;
 
-import com.wakefield.wex.matching.book.Order;
-import com.wakefield.wex.matching.book.RecordPool;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.OperatorCancelInputDecoder;
 import com.wakefield.wex.protocol.codec.Reason;
@@ -28,10 +26,10 @@ final class OperatorCanceler {
                     book,
                     Reason.OPERATOR_CANCEL);
         } else if (book != null) {
-            int handle = state.orderIndex.find(input.session(), input.firstOrderId());
-            if (handle != RecordPool.NULL
-                    && Order.getListingIndex(state.orders.getAddress(handle)) == book.getListingIndex()) {
-                matcher.cancelRestingOrder(book.getAddress(), handle, Reason.OPERATOR_CANCEL);
+            if (book.isAuctionRunning()) {
+                state.auctions.running.deferredCancels.addOperatorCancel(input.session(), input.firstOrderId());
+            } else {
+                matcher.cancelForOperator(book, input.session(), input.firstOrderId());
             }
         }
     }

@@ -1,20 +1,28 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.matching.auction.PendingAuction;
+import com.wakefield.wex.matching.auction.RunningAuction;
 import com.wakefield.wex.matching.book.Book;
 import com.wakefield.wex.matching.book.Order;
+import com.wakefield.wex.matching.book.OrderQueue;
 import com.wakefield.wex.matching.book.PriceLevels;
 import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.protocol.auction.HaltReason;
 import com.wakefield.wex.protocol.codec.Side;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.List;
 
 /**
  * A live, read-only view of one symbol. Read it on the engine's thread and between inputs: during a listener's call it
  * may be halfway through a sweep or a replace.
  */
 public final class OrderBook {
-    MarketStatus status = MarketStatus.OPEN;
+    public final PendingAuction pendingAuction = new PendingAuction();
+    public MarketStatus status = MarketStatus.OPEN;
+    public HaltReason statusReason = HaltReason.NONE;
+    public HaltReason ownHaltReason = HaltReason.NONE;
     public int collarBasisPoints;
 
     /** The symbol's own halt, which outlasts a halt or a close of the market. */
@@ -25,6 +33,10 @@ public final class OrderBook {
     /** The trade count when the reference price was set. That price applies until the next trade. */
     public long referenceTradeCount;
 
+    /** The address of the records of the other {@link OrderQueue}s, or 0 until an order needs one. */
+    long undisplayedQueues;
+
+    private final RunningAuction runningAuction;
     private final int listingIndex;
     private final long symbol;
 
@@ -40,7 +52,8 @@ public final class OrderBook {
     private long volume;
     private long tradeCount;
 
-    OrderBook(PriceLevels levels, long book, int listingIndex, int referencePrice) {
+    OrderBook(PriceLevels levels, RunningAuction runningAuction, long book, int listingIndex, int referencePrice) {
+        this.runningAuction = runningAuction;
         this.listingIndex = listingIndex;
         this.symbol = Book.getSymbol(book);
         this.referencePrice = referencePrice;
@@ -75,9 +88,43 @@ public final class OrderBook {
         return status;
     }
 
+    /** Returns the reason of the halt that the status shows, or that the symbol's next auction ends. */
+    public HaltReason getStatusReason() {
+        return statusReason;
+    }
+
+    /** Returns whether an auction has been sequenced but not wholly reported. No feed may show the book meanwhile. */
+    public boolean isAuctionRunning() {
+        return runningAuction.listingIndex == listingIndex;
+    }
+
+    public boolean hasUndisplayedQueues() {
+        return undisplayedQueues != 0 && !isDetached;
+    }
+
+    public boolean hasOnCloseOrders() {
+        return hasUndisplayedQueues()
+                && !(Book.isEmpty(getQueueAddress(OrderQueue.CLOSE_LIMIT))
+                        && Book.isEmpty(getQueueAddress(OrderQueue.CLOSE_MARKET)));
+    }
+
+    /** Returns the queues that have a {@link Book} record. */
+    public List<OrderQueue> getQueues() {
+        return hasUndisplayedQueues() ? OrderQueue.VALUES : List.of(OrderQueue.DISPLAYED);
+    }
+
+    /** Returns the address of the {@link Book} record of one of {@link #getQueues}. */
+    public long getQueueAddress(OrderQueue queue) {
+        return queue == OrderQueue.DISPLAYED ? book : undisplayedQueues + (queue.getIndex() - 1L) * Book.BYTES;
+    }
+
     /** Returns whether the symbol has a halt of its own, whatever the status of the market. */
     public boolean isHalted() {
         return isHalted;
+    }
+
+    public HaltReason getOwnHaltReason() {
+        return ownHaltReason;
     }
 
     /** Returns the width of the price collar, or 0 if there is none. */

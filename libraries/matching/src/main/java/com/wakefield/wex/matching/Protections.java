@@ -142,8 +142,11 @@ final class Protections {
         if (book.isDelisted) {
             return Reason.UNKNOWN_SYMBOL;
         }
-        if (book.status != MarketStatus.OPEN) {
+        if (book.status == MarketStatus.CLOSED || book.status == MarketStatus.HALTED) {
             return book.status == MarketStatus.CLOSED ? Reason.MARKET_CLOSED : Reason.HALTED;
+        }
+        if (book.collarBasisPoints == 0) {
+            return Reason.NONE;
         }
         int collarPrice = getCollarPrice(book, side);
         boolean isThroughCollar = side == Request.BUY ? request.price > collarPrice : request.price < collarPrice;

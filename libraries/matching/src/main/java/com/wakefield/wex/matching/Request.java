@@ -36,6 +36,8 @@ public final class Request {
     static final short MARKET = OrderType.MARKET.value();
     static final short DAY = TimeInForce.DAY.value();
     static final short FOK = TimeInForce.FOK.value();
+    static final short ON_OPEN = TimeInForce.ON_OPEN.value();
+    static final short ON_CLOSE = TimeInForce.ON_CLOSE.value();
 
     public int session;
     int loginNumber;

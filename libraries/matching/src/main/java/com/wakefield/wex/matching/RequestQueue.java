@@ -116,6 +116,9 @@ public final class RequestQueue {
             reports.reportRefused(session, request, ReportType.DUPLICATE, Reason.NONE);
         } else if (!request.isListed()) {
             reports.reportRefused(session, request, ReportType.REJECTED, Reason.UNKNOWN_SYMBOL);
+        } else if (isAuctionRunning(request)) {
+            state.auctions.running.deferredCancels.add(request);
+            reports.beginAnswer(0, 0);
         } else {
             matcher.cancelOrder(session, request);
         }
@@ -143,7 +146,7 @@ public final class RequestQueue {
             return;
         }
         session.highestOrderId = request.orderId;
-        if (request.isExpired || request.orderId <= session.highestRefusedOrderId) {
+        if (request.isExpired || request.orderId <= session.highestRefusedOrderId || isAuctionRunning(request)) {
             reports.reportRefused(session, request, ReportType.BUSY, Reason.NONE);
         } else if (!request.isListed()) {
             reports.reportRefused(session, request, ReportType.REJECTED, Reason.UNKNOWN_SYMBOL);
@@ -155,6 +158,10 @@ public final class RequestQueue {
             throw new ProtocolException("undefined action " + request.action);
         }
         sweepMeter.chargeSession(session);
+    }
+
+    private boolean isAuctionRunning(Request request) {
+        return request.listingIndex == state.auctions.running.listingIndex;
     }
 
     private static boolean hasNewOrderId(Session session, Request request) {

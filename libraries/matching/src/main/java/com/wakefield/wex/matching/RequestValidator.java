@@ -2,6 +2,7 @@ package com.wakefield.wex.matching;
 
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.OrderFlags;
+import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.attribute.ShortSale;
 import com.wakefield.wex.protocol.codec.Reason;
@@ -10,7 +11,7 @@ import com.wakefield.wex.protocol.codec.Reason;
 final class RequestValidator {
     private RequestValidator() {}
 
-    static Reason validateEnter(Request request) {
+    static Reason validateEnter(Request request, PartitionRules rules) {
         if (!isValidSide(request.side) || (request.hasAttributes && isShortBuy(request))) {
             return Reason.INVALID_SIDE;
         }
@@ -18,7 +19,8 @@ final class RequestValidator {
         if (request.orderType > (isPostOnly ? Request.LIMIT : Request.MARKET)) {
             return Reason.INVALID_ORDER_TYPE;
         }
-        if (request.timeInForce > (isPostOnly ? Request.DAY : Request.FOK)) {
+        if (request.timeInForce > (isPostOnly ? Request.DAY : Request.FOK)
+                && (isPostOnly || request.timeInForce > Request.ON_CLOSE || !rules.hasAuctionOrders())) {
             return Reason.INVALID_TIME_IN_FORCE;
         }
         boolean isMarket = request.orderType == Request.MARKET;

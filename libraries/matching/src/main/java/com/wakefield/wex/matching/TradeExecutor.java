@@ -8,7 +8,7 @@ import com.wakefield.wex.matching.book.RecordPool;
 import com.wakefield.wex.protocol.codec.Liquidity;
 
 /** Executes a trade: updates both orders and the symbol's counters, and emits the reports and the book event. */
-final class TradeExecutor {
+public final class TradeExecutor {
     private final MarketState state;
     private final RecordPool orders;
     private final ReportWriter reports;
@@ -41,5 +41,30 @@ final class TradeExecutor {
         reports.reportFilled(session, book, incoming, quantity, price, matchId, Liquidity.REMOVED, restingSession);
         bookEvents.publishExecution(resting, quantity, matchId);
         state.releaseIfClosed(restingSession, state.orderIndex.getBucket(resting), restingHandle, resting);
+    }
+
+    /** Trades two resting orders at an auction's {@code price}, and returns the number of shares. */
+    public int executeAuctionTrade(OrderBook book, int buyHandle, int sellHandle, int price) {
+        long buy = orders.getAddress(buyHandle);
+        long sell = orders.getAddress(sellHandle);
+        Session buyer = state.getSession(Order.getSession(buy));
+        Session seller = state.getSession(Order.getSession(sell));
+        int quantity = Math.min(Order.getOpenQuantity(buy), Order.getOpenQuantity(sell));
+        state.assignMatchId();
+        book.recordTrade(price, quantity);
+        Book.recordEvent(book.getAddress(), reports.getTimestampNs());
+        fillInAuction(book.getAddress(), buyHandle, quantity, price, buyer, seller);
+        fillInAuction(book.getAddress(), sellHandle, quantity, price, seller, buyer);
+        return quantity;
+    }
+
+    private void fillInAuction(long book, int handle, int quantity, int price, Session session, Session contraSession) {
+        long order = orders.getAddress(handle);
+        long matchId = state.getLastMatchId();
+        state.levels.reduceOrder(state.getBookSide(book, order), order, quantity);
+        Order.setFilledQuantity(order, Order.getFilledQuantity(order) + quantity);
+        reports.reportFilled(session, book, order, quantity, price, matchId, Liquidity.AUCTION, contraSession);
+        bookEvents.publishAuctionExecution(order, price, quantity, matchId);
+        state.releaseIfClosed(session, state.orderIndex.getBucket(order), handle, order);
     }
 }

@@ -15,6 +15,9 @@ import com.wakefield.wex.protocol.attribute.Attribute;
 import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.attribute.Capacity;
 import com.wakefield.wex.protocol.attribute.ShortSale;
+import com.wakefield.wex.protocol.auction.AuctionInputs;
+import com.wakefield.wex.protocol.auction.AuctionRules;
+import com.wakefield.wex.protocol.auction.HaltReason;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.LinkProgressInputEncoder;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
@@ -66,6 +69,8 @@ final class RandomJournal {
     private final int maxOpenOrdersPerSession;
     private final long orderIdStride;
     private final boolean hasProtections;
+    private boolean hasAuctions;
+    private long timerNs;
     private final Map<Integer, Integer> loginNumbers = new HashMap<>();
     private final List<Target> targets = new ArrayList<>();
     private long orderId;
@@ -107,8 +112,19 @@ final class RandomJournal {
         });
     }
 
+    /** Adds the inputs of auctions, and the orders for them, to all that follows. */
+    void enableAuctions() {
+        hasAuctions = true;
+        inputs.send(ControlInputs.encodePartitionRules(drawPartitionRules()));
+        for (long symbol = 1; symbol <= symbolCount; symbol += 2) {
+            inputs.send(ControlInputs.encodeSymbolRules(symbol, middlePrice, 0));
+        }
+    }
+
     void writeInput() {
-        if (hasProtections && occursOnceIn(40)) {
+        if (hasAuctions && occursOnceIn(10)) {
+            inputs.send(drawAuctionInput());
+        } else if (hasProtections && occursOnceIn(40)) {
             inputs.send(drawControlInput());
         } else if (occursOnceIn(2_000)) {
             inputs.send(ControlInputs.encodePartitionRules(drawPartitionRules()));
@@ -174,7 +190,7 @@ final class RandomJournal {
 
     private PartitionRules drawPartitionRules() {
         return new PartitionRules(
-                chooseValue(2, MarketRules.VERSION, MarketRules.VERSION),
+                hasAuctions ? MarketRules.VERSION : chooseValue(2, MarketRules.VERSION, MarketRules.VERSION),
                 maxOpenOrdersPerSession,
                 chooseValue(50, 2_000, 1_000_000, 1_000_000),
                 chooseValue(1, 4, 40, 2_000));
@@ -207,6 +223,22 @@ final class RandomJournal {
             case 8 -> ControlInputs.encodeDelisting(random.nextInt(symbolCount + 2), occursOnceIn(10));
             case 9 -> drawOperatorCancel(cancelsOrders).encodeInput();
             default -> ControlInputs.encodeRecovery(cancelsOrders ? random.nextInt(10) : 0);
+        };
+    }
+
+    private DirectBuffer drawAuctionInput() {
+        long symbol = random.nextInt(symbolCount + 1);
+        timerNs += chooseValue(-1_000_000, 1_000_000, 400_000_000);
+        return switch (random.nextInt(60)) {
+            case 0, 1 -> AuctionInputs.encodePreOpen();
+            case 2, 3, 4, 5, 6 -> ControlInputs.encodeMarketHours(true);
+            case 7 -> ControlInputs.encodeMarketHours(false);
+            case 8, 9 -> AuctionInputs.encodeHalt(symbol, HaltReason.fromCode(random.nextInt(4)));
+            case 10, 11, 12, 13, 14, 15, 16, 17, 18, 19 ->
+                AuctionInputs.encodeResumption(symbol, chooseValue(0, 1, 1_000));
+            case 21, 22, 23 -> ControlInputs.encodeSymbolRules(chooseSymbol(), middlePrice, 0, HaltReason.NEW_ISSUE);
+            case 20 -> AuctionInputs.encodeRules(new AuctionRules(chooseValue(1, 1_000, 10_000), chooseValue(1, 500)));
+            default -> occursOnceIn(3) ? AuctionInputs.encodeTimer(timerNs) : AuctionInputs.encodeStep();
         };
     }
 
@@ -280,6 +312,9 @@ final class RandomJournal {
                 .timeInForce(occursOnceIn(6) ? TimeInForce.get((short) chooseValue(1, 2)) : TimeInForce.DAY)
                 .price(corruptValue(isMarket ? 0 : choosePrice(target.side())))
                 .quantity(corruptValue(isCancel && occursOnceIn(2) ? 0 : chooseValue(1, 50, 100, 100, 250, 1_000)));
+        if (hasAuctions && occursOnceIn(4)) {
+            request.timeInForce(occursOnceIn(2) ? TimeInForce.ON_OPEN : TimeInForce.ON_CLOSE);
+        }
         if (hasProtections && occursOnceIn(3)) {
             request.flags((short) random.nextInt(OrderFlags.ALL + 1));
         }

@@ -51,6 +51,23 @@ class ReferenceEquivalenceTest {
         }
     }
 
+    @Property(tries = 300, seed = "20270112", shrinking = ShrinkingMode.OFF)
+    void shouldReportTheSameBytesAndImbalancesAsTheReferenceInAuctions(@ForAll long seed) throws IOException {
+        SplittableRandom random = new SplittableRandom(seed);
+        try (Comparison comparison = new Comparison()) {
+            RandomJournal journal = new RandomJournal(random, comparison, random.nextBoolean());
+            journal.enableAuctions();
+            for (int index = 0; index < INPUT_COUNT / 2; index++) {
+                journal.writeInput();
+                if (random.nextInt(comparison.engine.needsAuctionStep() ? 30 : 200) == 0) {
+                    comparison.restoreFromSnapshot();
+                    comparison.compareBooks();
+                }
+            }
+            comparison.compareBooks();
+        }
+    }
+
     private static void compareAcrossSnapshots(long seed, boolean hasProtections) throws IOException {
         SplittableRandom random = new SplittableRandom(seed);
         try (Comparison comparison = new Comparison()) {
@@ -157,6 +174,7 @@ class ReferenceEquivalenceTest {
             restored.onInput(timestampNs, input);
             assertThat(engineReports).isEqualTo(expectedReports).isEqualTo(restoredReports);
             assertThat(engine.hasUnfinishedMassCancel()).isEqualTo(reference.hasUnfinishedMassCancel());
+            assertThat(restored.needsAuctionStep()).isEqualTo(reference.needsAuctionStep());
             List.of(expectedReports, engineReports, restoredReports).forEach(List::clear);
         }
 
@@ -176,6 +194,10 @@ class ReferenceEquivalenceTest {
             for (OrderBook book : restored.getBooks()) {
                 ReferenceBook expected = reference.findBook(book.getSymbol());
                 assertThat(book.getStatus()).isEqualTo(expected.getStatus());
+                assertThat(book.getStatusReason()).isEqualTo(expected.getHaltReason());
+                assertThat(book.isAuctionRunning()).isEqualTo(expected.isInAuction());
+                assertThat(restored.computeImbalance(book))
+                        .hasToString(reference.computeImbalance(expected).toString());
                 assertThat(book.getSymbolSequence()).isEqualTo(expected.getSymbolSequence());
                 assertThat(book.getVolume()).isEqualTo(expected.getVolume());
                 assertThat(book.getTradeCount()).isEqualTo(expected.getTradeCount());

@@ -3,10 +3,11 @@ package com.wakefield.wex.protocol;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.wakefield.wex.protocol.attribute.Attribute;
+import com.wakefield.wex.protocol.auction.AuctionInputs;
+import com.wakefield.wex.protocol.auction.HaltReason;
 import com.wakefield.wex.protocol.codec.AuditInputEncoder;
 import com.wakefield.wex.protocol.codec.DelistInputEncoder;
 import com.wakefield.wex.protocol.codec.DisconnectInputEncoder;
-import com.wakefield.wex.protocol.codec.HaltInputEncoder;
 import com.wakefield.wex.protocol.codec.KillSwitchInputEncoder;
 import com.wakefield.wex.protocol.codec.LoginRenewalInputEncoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputEncoder;
@@ -25,9 +26,18 @@ public final class ControlInputs {
     private ControlInputs() {}
 
     public static DirectBuffer encodeSymbolRules(long symbol, int referencePrice, int collarBasisPoints) {
+        return encodeSymbolRules(symbol, referencePrice, collarBasisPoints, HaltReason.NONE);
+    }
+
+    /** A new symbol starts halted, unless {@code haltReason} is {@code NONE}. */
+    public static DirectBuffer encodeSymbolRules(
+            long symbol, int referencePrice, int collarBasisPoints, HaltReason haltReason) {
         return encodeInput(
                 new SymbolRulesInputEncoder(),
-                input -> input.symbol(symbol).referencePrice(referencePrice).collarBasisPoints(collarBasisPoints));
+                input -> input.symbol(symbol)
+                        .referencePrice(referencePrice)
+                        .collarBasisPoints(collarBasisPoints)
+                        .haltReason((short) haltReason.getCode()));
     }
 
     public static DirectBuffer encodeReferencePrice(long symbol, int referencePrice) {
@@ -71,7 +81,7 @@ public final class ControlInputs {
 
     /** Encodes a halt or a resumption of {@code symbol}, or of the market for {@link Symbols#ALL}. */
     public static DirectBuffer encodeHalt(long symbol, boolean halted) {
-        return encodeInput(new HaltInputEncoder(), input -> input.symbol(symbol).halted(Booleans.encode(halted)));
+        return halted ? AuctionInputs.encodeHalt(symbol, HaltReason.NONE) : AuctionInputs.encodeResumption(symbol, 0);
     }
 
     public static DirectBuffer encodeKillSwitch(long memberId, boolean blocked) {

@@ -4,5 +4,15 @@ package com.wakefield.wex.protocol;
 public enum MarketStatus {
     OPEN,
     HALTED,
-    CLOSED
+    CLOSED,
+
+    /** Orders rest without trading until the opening auction. */
+    PRE_OPEN,
+
+    /** Only of a symbol: orders rest without trading until the auction that ends a halt. */
+    REOPENING;
+
+    public boolean isCollecting() {
+        return this == PRE_OPEN || this == REOPENING;
+    }
 }

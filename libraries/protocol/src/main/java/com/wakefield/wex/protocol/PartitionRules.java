@@ -80,4 +80,9 @@ public record PartitionRules(int version, int maxOpenOrdersPerSession, int maxOp
     public boolean hasFullLoginHistory() {
         return version >= 3;
     }
+
+    /** Before version 4, on open and on close are undefined times in force. */
+    public boolean hasAuctionOrders() {
+        return version >= 4;
+    }
 }

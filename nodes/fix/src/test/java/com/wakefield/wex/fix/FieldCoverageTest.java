@@ -40,9 +40,9 @@ class FieldCoverageTest {
 
     /** The standard values of an order's implemented fields that are accepted. Each other one must be refused. */
     private static final List<String> ACCEPTED_ORDER_VALUES = List.of(
-            "18=6", "22=8", "40=1", "40=2", "54=1", "54=2", "54=5", "54=6", "59=0", "59=3", "59=4", "63=0", "81=0",
-            "114=N", "121=N", "167=CS", "423=2", "460=5", "528=A", "528=G", "528=I", "528=P", "528=R", "528=W", "775=0",
-            "854=0");
+            "18=6", "22=8", "40=1", "40=2", "54=1", "54=2", "54=5", "54=6", "59=0", "59=3", "59=4", "59=7", "63=0",
+            "81=0", "114=N", "121=N", "167=CS", "423=2", "460=5", "528=A", "528=G", "528=I", "528=P", "528=R", "528=W",
+            "775=0", "854=0");
 
     /** Every message has these, or its other fields depend on them. SessionProtocolTest covers them. */
     private static final Set<Integer> SESSION_TAGS = Set.of(8, 9, 10, 34, 35, 43, 49, 52, 56, 97, 122);
@@ -76,7 +76,11 @@ class FieldCoverageTest {
         Set<String> acceptedValues = new TreeSet<>();
         for (Sample sample : listSamples("D", FIX44Tags.ClOrdID, FIX44Tags.Symbol, FIX44Tags.SymbolSfx)) {
             String terms = sample.text().equals("40=1") ? "38=100" : "38=100|40=2|44=10";
-            if (isOrderAccepted("D", "55=ACME|54=1|" + terms, sample, "150=0")) {
+            if (sample.text().equals("59=2")) {
+                // The partition refuses it, because the market is past its opening.
+                sendSample("D", "11=" + createClOrdId() + "|55=ACME|54=1|" + terms, sample);
+                member.expectMessage("150=8|103=11|5002=26|58=trading phase");
+            } else if (isOrderAccepted("D", "55=ACME|54=1|" + terms, sample, "150=0")) {
                 if (IMPLEMENTED_TAGS.contains(sample.tag())) {
                     acceptedValues.add(sample.text());
                 }

@@ -42,7 +42,9 @@ class MemberLimitsTest {
                     false,
                     ClusterSettings.DEFAULTS.feedIntervalMs(),
                     ClusterSettings.DEFAULTS.timeZone(),
-                    ClusterSettings.DEFAULTS.transitAllowanceMs()),
+                    ClusterSettings.DEFAULTS.transitAllowanceMs(),
+                    ClusterSettings.DEFAULTS.auctionCollarPercent(),
+                    ClusterSettings.DEFAULTS.auctionExtensionSeconds()),
             MAX_BUFFERED_BYTES);
 
     private final TestMember otherMember = exchange.logIn(2);

@@ -2,7 +2,6 @@ package com.wakefield.wex.marketdata;
 
 import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.BookCodec;
-import com.wakefield.wex.client.feed.TradingStatus;
 import com.wakefield.wex.marketdata.conflation.BookTopics;
 import com.wakefield.wex.marketdata.conflation.EncodingCache;
 import com.wakefield.wex.protocol.Booleans;
@@ -13,6 +12,7 @@ import com.wakefield.wex.protocol.codec.FeedPingEncoder;
 import com.wakefield.wex.protocol.codec.UpdateTimeEncoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.OutputBuffer;
+import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -21,8 +21,9 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 final class BookFrames {
     private static final int PAYLOAD_OFFSET = Frame.HEADER_LENGTH + BookUpdateEncoder.BLOCK_LENGTH;
 
-    private final EncodingCache frames;
-    private final EncodingCache firstVersionFrames;
+    /** By book format, from 1. A cache takes memory only once a client uses it. */
+    private final EncodingCache[] framesByFormat = new EncodingCache[BookCodec.FORMAT_VERSION];
+
     private final BookCodec codec = new BookCodec();
     private final BookUpdateEncoder updateEncoder = new BookUpdateEncoder();
     private final FeedPingEncoder pingEncoder = new FeedPingEncoder();
@@ -35,18 +36,17 @@ final class BookFrames {
     private final OutputBuffer output = new OutputBuffer();
 
     BookFrames(BookTopics topics) {
-        frames = new EncodingCache(topics, this::encodeFrame);
-        firstVersionFrames = new EncodingCache(topics, (symbol, book) -> {
-            if (book.getStatus() == TradingStatus.HALTED) {
-                book.setStatus(TradingStatus.CLOSED);
-            }
-            return encodeFrame(symbol, book);
-        });
+        Arrays.setAll(
+                framesByFormat,
+                index -> new EncodingCache(topics, (symbol, book) -> {
+                    BookCodec.downgradeBook(book, index + 1);
+                    return encodeFrame(symbol, book);
+                }));
     }
 
     /** Returns the frames for a client that knows the book format up to {@code formatVersion}. */
     EncodingCache getEncodings(int formatVersion) {
-        return formatVersion >= BookCodec.FORMAT_VERSION ? frames : firstVersionFrames;
+        return framesByFormat[Math.max(1, Math.min(formatVersion, BookCodec.FORMAT_VERSION)) - 1];
     }
 
     void appendUpdate(DirectBuffer update, long changedSinceNs) {

@@ -47,6 +47,9 @@ final class PublisherBooks implements BookSource {
     /** By topic. An element is null until its symbol is listed. */
     private OrderBook[] orderBooks;
 
+    /** The topic whose book was due while its auction ran, or {@link BookTopics#NO_TOPIC}. */
+    private int withheldTopicIndex = BookTopics.NO_TOPIC;
+
     private int nextSlice;
     private int listedBookCount;
 
@@ -87,6 +90,7 @@ final class PublisherBooks implements BookSource {
             }
         }
         addNewListings();
+        releaseWithheldBook();
         if (!pollTimer.isScheduled()) {
             schedulePoll();
         }
@@ -169,17 +173,40 @@ final class PublisherBooks implements BookSource {
 
     private void publishBook(int topicIndex, long changedSinceNs) {
         OrderBook book = orderBooks[topicIndex];
+        if (book.isAuctionRunning()) {
+            withholdBook(topicIndex);
+            return;
+        }
         int depth = topics.getRequestedDepth(topicIndex);
         scratchBook.setLastEvent(book.getSymbolSequence(), book.getLastEventTimestampNs());
         scratchBook.setTrades(
                 book.getVolume(), book.getTradeCount(), book.getLastTradePrice(), book.getLastTradeQuantity());
         scratchBook.setStatus(TradingStatus.of(book.getStatus()));
+        scratchBook.setHaltReason(book.getStatusReason());
+        scratchBook.getImbalance().copyFrom(engine.computeImbalance(book));
         scratchBook.setStale(!current);
         scratchBook.getBids().clear();
         scratchBook.getAsks().clear();
         book.forEachLevel(Side.BUY, depth, bidCopier);
         book.forEachLevel(Side.SELL, depth, askCopier);
         conflator.publishBook(topicIndex, scratchBook, depth, changedSinceNs);
+    }
+
+    /** Subscribers keep the book from before an auction until its last report. */
+    private void withholdBook(int topicIndex) {
+        withheldTopicIndex = topicIndex;
+        if (!current && topics.getAvailableDepth(topicIndex) > 0) {
+            conflator.markStale(topicIndex);
+        }
+    }
+
+    /** An extended auction ends without an event, so no poll would notice it. */
+    private void releaseWithheldBook() {
+        int topicIndex = withheldTopicIndex;
+        if (topicIndex != BookTopics.NO_TOPIC && !orderBooks[topicIndex].isAuctionRunning()) {
+            withheldTopicIndex = BookTopics.NO_TOPIC;
+            onRequestedDepthChange(topicIndex);
+        }
     }
 
     private static OrderBook.LevelVisitor createCopier(BookSide target) {

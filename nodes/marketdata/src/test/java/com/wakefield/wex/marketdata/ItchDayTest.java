@@ -13,6 +13,7 @@ import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.ReservedCommandIds;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.auction.AuctionInputs;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.time.Instant;
@@ -58,6 +59,23 @@ class ItchDayTest {
         feed.runFor(3_000);
         assertThat(reader.connection.isClosed()).isTrue();
         assertThat(reader.packets).last().isEqualTo("Z");
+    }
+
+    @Test
+    void shouldStartSystemHoursAtThePreOpenAndTradeAfterTheCross() {
+        startDay(ProtocolVersion.CURRENT, CLOSE);
+        String listings = "O" + "R".repeat(SYMBOL_COUNT);
+        String quotationStates = "q".repeat(SYMBOL_COUNT);
+
+        appendInputs(AuctionInputs.encodePreOpen());
+        feed.partition.enterOrder(TestClusters.ACME, Side.BUY, 100, 100_000);
+        feed.partition.enterOrder(TestClusters.ACME, Side.SELL, 60, 100_000);
+        appendInputs(AuctionInputs.encodeTimer(1_000_000_000), OPEN, AuctionInputs.encodeStep());
+
+        assertThat(describeEvents(reader))
+                .isEqualTo(listings + quotationStates + "SAA" + "I".repeat(SYMBOL_COUNT) + quotationStates + "QCCQ"
+                        + "t".repeat(SYMBOL_COUNT));
+        assertThat(describeSnapshot()).isEqualTo("OSQ" + "Rt".repeat(SYMBOL_COUNT) + "AG");
     }
 
     @Test

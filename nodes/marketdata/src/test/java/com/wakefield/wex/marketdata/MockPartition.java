@@ -231,10 +231,15 @@ final class MockPartition {
 
     private void recordTrueBook(long symbol) {
         ReferenceBook source = reference.findBook(symbol);
+        if (source.isInAuction()) {
+            return;
+        }
         for (int depth : List.of(Book.TOP_DEPTH, Book.MAX_DEPTH)) {
             Book book = new Book(symbol);
             book.setLastEvent(source.getSymbolSequence(), 0);
             book.setStatus(TradingStatus.of(source.getStatus()));
+            book.setHaltReason(source.getHaltReason());
+            book.getImbalance().copyFrom(reference.computeImbalance(source));
             book.setTrades(
                     source.getVolume(),
                     source.getTradeCount(),

@@ -14,6 +14,8 @@ import com.wakefield.wex.config.Service;
 import com.wakefield.wex.config.TlsSettings;
 import com.wakefield.wex.marketdata.conflation.FeedLimits;
 import com.wakefield.wex.protocol.ControlInputs;
+import com.wakefield.wex.protocol.auction.AuctionInputs;
+import com.wakefield.wex.protocol.auction.HaltReason;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.testsupport.TestCertificate;
@@ -302,6 +304,22 @@ class WebSocketFeedTest {
         partition.appendControlInput(ControlInputs.encodeHalt(TestClusters.ACME, true));
 
         assertThat(client.waitForMessage("'symbol_sequence':1,")).contains("'status':'halted'");
+    }
+
+    @Test
+    void shouldShowTheReasonAndTheIndicativePriceOfAReopening() {
+        Client client = new Client(LOGIN, SUBSCRIBE);
+
+        partition.appendControlInput(AuctionInputs.encodeHalt(TestClusters.ACME, HaltReason.NEW_ISSUE));
+        partition.appendControlInput(AuctionInputs.encodeResumption(TestClusters.ACME, 1));
+        partition.enterOrder(TestClusters.ACME, Side.BUY, 300, 101_000);
+        partition.enterOrder(TestClusters.ACME, Side.SELL, 100, 99_000);
+
+        assertThat(client.waitForMessage("'symbol_sequence':4,"))
+                .contains(
+                        "'status':'reopening'",
+                        "'halt_reason':'new_issue'",
+                        "'auction':{'type':'reopening','indicative_price':'10.10','paired_quantity':100,'surplus':200}");
     }
 
     @Test

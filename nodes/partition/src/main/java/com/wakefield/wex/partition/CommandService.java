@@ -225,6 +225,10 @@ final class CommandService {
         if (pendingCommand != null) {
             throw new OperationException("an earlier command is not saved yet");
         }
+        // The matcher would ignore an open, and the closing auctions must precede the end of the day.
+        if (engine.getMarketStatus() == MarketStatus.CLOSED && engine.needsAuctionStep()) {
+            throw new OperationException("the closing auctions have not finished");
+        }
         boolean needsClosedMarket = command.commandId() == ReservedCommandIds.END_OF_DAY
                 || command.marketCommands().stream()
                         .anyMatch(marketCommand -> marketCommand.action() == MarketCommand.Action.SET_REFERENCE_PRICE);
@@ -296,7 +300,9 @@ final class CommandService {
         for (OrderBook book : engine.getBooks()) {
             symbols.add(new SymbolStatus(
                     book.getSymbol(),
+                    book.getStatus(),
                     book.isHalted(),
+                    book.getOwnHaltReason(),
                     book.isDelisted(),
                     Recoveries.getOrdinal(book.getSymbolSequence()),
                     book.getTradeCount(),
@@ -315,6 +321,7 @@ final class CommandService {
                 engine.getMarketStatus(),
                 engine.getRestingOrderCount(),
                 engine.hasUnfinishedMassCancel(),
+                engine.needsAuctionStep(),
                 engine.hasCommand(ReservedCommandIds.END_OF_DAY),
                 engine.getBlockedMemberIds(),
                 symbols,

@@ -9,6 +9,7 @@ import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.OperatorCancel;
 import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.auction.HaltReason;
 import java.util.List;
 
 /** What operators ask of a partition. Only its primary answers. */
@@ -70,6 +71,7 @@ public final class MarketOperations {
      * A partition's state after the journal up to {@code position}.
      *
      * @param canceling whether a mass cancel, a kill switch or the close is still canceling orders
+     * @param auctionDue whether an auction is due or running
      * @param ended whether the journal has the end of the day, after which it takes only commands for {@link #ANY_DAY}
      */
     public record PartitionStatus(
@@ -79,6 +81,7 @@ public final class MarketOperations {
             MarketStatus marketStatus,
             int restingOrderCount,
             boolean canceling,
+            boolean auctionDue,
             boolean ended,
             List<Long> blockedMemberIds,
             List<SymbolStatus> symbols,
@@ -98,6 +101,14 @@ public final class MarketOperations {
                     .toList();
         }
 
+        /** Returns the symbols that collect orders for an auction of their own. */
+        public List<String> listCollectingSymbols() {
+            return symbols.stream()
+                    .filter(book -> book.status().isCollecting() && book.status() != marketStatus)
+                    .map(book -> Symbols.decode(book.symbol()))
+                    .toList();
+        }
+
         public List<String> listBlockedMembers(ClusterConfig config) {
             return config.getMemberRules().values().stream()
                     .filter(rules -> blockedMemberIds.contains(rules.getMemberId()))
@@ -114,7 +125,9 @@ public final class MarketOperations {
      */
     public record SymbolStatus(
             long symbol,
+            MarketStatus status,
             boolean halted,
+            HaltReason haltReason,
             boolean delisted,
             long eventCount,
             long tradeCount,

@@ -6,11 +6,13 @@ import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.ReportBatch;
 import com.wakefield.wex.protocol.ReportListener;
+import com.wakefield.wex.protocol.codec.AuctionStepInputDecoder;
 import com.wakefield.wex.protocol.codec.ContinueInputDecoder;
 import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.PackedOrdersInputDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.TimerInputDecoder;
 import com.wakefield.wex.replication.EntryPipeline;
 import com.wakefield.wex.transport.FatalException;
 import java.util.Arrays;
@@ -45,7 +47,7 @@ final class MatcherPipeline implements EntryPipeline, AutoCloseable {
     private volatile @Nullable Throwable failure;
     private long appliedCount;
     private @Nullable PipelineSlot matchingSlot;
-    private boolean hasUnfinishedMassCancel;
+    private int pendingWork;
 
     /** Without an {@code executor}, the pipeline accepts no entry. {@code listener} always runs on the event loop. */
     MatcherPipeline(ReportListener listener, @Nullable Executor executor) {
@@ -63,9 +65,9 @@ final class MatcherPipeline implements EntryPipeline, AutoCloseable {
         return engine;
     }
 
-    /** Returns whether the last applied entry has left a mass cancel unfinished. */
-    boolean hasUnfinishedMassCancel() {
-        return appliedCount == acceptedCount ? engine.hasUnfinishedMassCancel() : hasUnfinishedMassCancel;
+    /** Returns {@link MatchingEngine#getPendingWork} as of the last applied entry. */
+    int getPendingWork() {
+        return appliedCount == acceptedCount ? engine.getPendingWork() : pendingWork;
     }
 
     @Override
@@ -73,7 +75,7 @@ final class MatcherPipeline implements EntryPipeline, AutoCloseable {
         if (executor == null || acceptedCount - appliedCount == SLOT_COUNT || !hasOnlyOrders(entry)) {
             return false;
         }
-        hasUnfinishedMassCancel = hasUnfinishedMassCancel();
+        pendingWork = getPendingWork();
         long count = acceptedCount;
         getSlot(count).setEntry(entry);
         acceptedCount = count + 1;
@@ -106,7 +108,7 @@ final class MatcherPipeline implements EntryPipeline, AutoCloseable {
                 engine.onEntry(entry, controlInputListener);
             } else {
                 PipelineSlot slot = getSlot(appliedCount++);
-                hasUnfinishedMassCancel = slot.hasUnfinishedMassCancel();
+                pendingWork = slot.getPendingWork();
                 slot.deliverResults(batch, listener, controlInputListener);
             }
         } catch (RuntimeException | Error e) {
@@ -135,7 +137,9 @@ final class MatcherPipeline implements EntryPipeline, AutoCloseable {
             if (type != PackedOrdersInputDecoder.TEMPLATE_ID
                     && type != OrderInputDecoder.TEMPLATE_ID
                     && type != LinkProgressInputDecoder.TEMPLATE_ID
-                    && type != ContinueInputDecoder.TEMPLATE_ID) {
+                    && type != ContinueInputDecoder.TEMPLATE_ID
+                    && type != AuctionStepInputDecoder.TEMPLATE_ID
+                    && type != TimerInputDecoder.TEMPLATE_ID) {
                 return false;
             }
         }

@@ -29,7 +29,7 @@ final class PipelineSlot {
     private final List<UnsafeBuffer> chunks = new ArrayList<>();
 
     private final IntArrayList batchLengths = new IntArrayList();
-    private boolean hasUnfinishedMassCancel;
+    private int pendingWork;
 
     void setEntry(LogRecord source) {
         entryBytes.putBytes(0, source.getBuffer(), source.getOffset(), source.getLength());
@@ -44,7 +44,7 @@ final class PipelineSlot {
         controlInputOffsets.clear();
         batchLengths.clear();
         engine.onEntry(entry, controlInputRecorder);
-        hasUnfinishedMassCancel = engine.hasUnfinishedMassCancel();
+        pendingWork = engine.getPendingWork();
     }
 
     void storeReports(ReportBatch batch) {
@@ -55,8 +55,8 @@ final class PipelineSlot {
         batchLengths.addInt(batch.getLength());
     }
 
-    boolean hasUnfinishedMassCancel() {
-        return hasUnfinishedMassCancel;
+    int getPendingWork() {
+        return pendingWork;
     }
 
     /** Passes the reports, through the reusable {@code batch}, and then the inputs other than orders. */

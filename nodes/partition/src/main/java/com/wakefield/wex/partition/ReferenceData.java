@@ -15,6 +15,8 @@ import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.auction.AuctionInputs;
+import com.wakefield.wex.protocol.auction.HaltReason;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -61,19 +63,25 @@ public record ReferenceData(ClusterConfig config, int partition, Map<Integer, Se
     }
 
     /**
-     * Returns the new symbols of renames that {@code statuses} do not list yet, and that must start halted. The old
-     * symbol's book decides, since it may have been halted or resumed after the rename was published.
+     * Returns the halts of the new issues and renamed symbols that {@code statuses} do not list yet. The old symbol's
+     * book decides, since it may have been halted or resumed after the rename was published.
      */
-    public static List<String> listInheritedHalts(ClusterConfig config, Collection<PartitionStatus> statuses) {
-        return config.renamedSymbols().stream()
-                .filter(rename -> findBook(statuses, rename.newSymbol())
-                        .map(SymbolStatus::delisted)
-                        .orElse(true))
-                .filter(rename -> findBook(statuses, rename.oldSymbol())
-                        .map(SymbolStatus::halted)
-                        .orElse(rename.halted()))
-                .map(Rename::newSymbol)
-                .toList();
+    public static Map<String, HaltReason> findFirstHalts(ClusterConfig config, Collection<PartitionStatus> statuses) {
+        Map<String, HaltReason> halts = new LinkedHashMap<>();
+        for (Rename rename : config.renamedSymbols()) {
+            boolean isListed = findBook(statuses, rename.newSymbol())
+                    .filter(book -> !book.delisted())
+                    .isPresent();
+            Optional<SymbolStatus> oldBook =
+                    rename.isNewIssue() ? Optional.empty() : findBook(statuses, rename.oldSymbol());
+            if (!isListed && oldBook.map(SymbolStatus::halted).orElse(rename.halted())) {
+                HaltReason ownReason = rename.isNewIssue() ? HaltReason.NEW_ISSUE : HaltReason.NONE;
+                halts.put(
+                        rename.newSymbol(),
+                        oldBook.map(SymbolStatus::haltReason).orElse(ownReason));
+            }
+        }
+        return halts;
     }
 
     /** Returns the differences from the matcher whose state is {@code status}. */
@@ -115,14 +123,14 @@ public record ReferenceData(ClusterConfig config, int partition, Map<Integer, Se
     }
 
     private void compareSymbols(PartitionStatus status, List<Difference> differences) {
-        List<String> inheritedHalts = listInheritedHalts(config, List.of(status));
+        Map<String, HaltReason> firstHalts = findFirstHalts(config, List.of(status));
         Map<String, Listing> listings = new LinkedHashMap<>();
         config.listings().forEach(listing -> listings.put(listing.symbol(), listing));
         for (SymbolStatus book : status.symbols()) {
             String symbol = Symbols.decode(book.symbol());
             Listing listing = listings.remove(symbol);
             if (listing != null) {
-                compareListing(listing, book, inheritedHalts, differences);
+                compareListing(listing, book, firstHalts, differences);
             } else if (!book.delisted()) {
                 differences.add(new Difference(
                         "symbol " + symbol + " is listed, but not in " + SymbolsFile.NAME,
@@ -133,13 +141,16 @@ public record ReferenceData(ClusterConfig config, int partition, Map<Integer, Se
         for (Listing listing : listings.values()) {
             if (listing.partition() == partition) {
                 differences.add(describeNewListing(
-                        listing, List.of(encodeSymbolRules(listing), encodeFirstHalt(listing, inheritedHalts))));
+                        listing,
+                        List.of(
+                                encodeSymbolRules(listing, firstHalts.getOrDefault(listing.symbol(), HaltReason.NONE)),
+                                encodeFirstHalt(listing, firstHalts))));
             }
         }
     }
 
     private void compareListing(
-            Listing listing, SymbolStatus book, List<String> inheritedHalts, List<Difference> differences) {
+            Listing listing, SymbolStatus book, Map<String, HaltReason> firstHalts, List<Difference> differences) {
         DirectBuffer priceInput = ControlInputs.encodeReferencePrice(book.symbol(), listing.referencePrice());
         if (listing.partition() != partition) {
             // A delisted symbol stays too: its sequence numbers continue, and retries of its orders must find their
@@ -157,7 +168,7 @@ public record ReferenceData(ClusterConfig config, int partition, Map<Integer, Se
                     List.of(
                             priceInput,
                             encodeSymbolRules(listing),
-                            encodeFirstHalt(listing, inheritedHalts),
+                            encodeFirstHalt(listing, firstHalts),
                             relistInput)));
             return;
         }
@@ -237,12 +248,18 @@ public record ReferenceData(ClusterConfig config, int partition, Map<Integer, Se
     }
 
     /** The halt of a delisted book must not pass to the next company with that symbol. */
-    private static DirectBuffer encodeFirstHalt(Listing listing, List<String> inheritedHalts) {
-        return ControlInputs.encodeHalt(Symbols.encode(listing.symbol()), inheritedHalts.contains(listing.symbol()));
+    private static DirectBuffer encodeFirstHalt(Listing listing, Map<String, HaltReason> firstHalts) {
+        long symbol = Symbols.encode(listing.symbol());
+        HaltReason reason = firstHalts.get(listing.symbol());
+        return reason == null ? AuctionInputs.encodeResumption(symbol, 0) : AuctionInputs.encodeHalt(symbol, reason);
     }
 
     private static DirectBuffer encodeSymbolRules(Listing listing) {
+        return encodeSymbolRules(listing, HaltReason.NONE);
+    }
+
+    private static DirectBuffer encodeSymbolRules(Listing listing, HaltReason haltReason) {
         return ControlInputs.encodeSymbolRules(
-                Symbols.encode(listing.symbol()), listing.referencePrice(), listing.collarBasisPoints());
+                Symbols.encode(listing.symbol()), listing.referencePrice(), listing.collarBasisPoints(), haltReason);
     }
 }

@@ -4,6 +4,7 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.partition.admission.InputBatch;
+import com.wakefield.wex.partition.sequencing.ContinuationScheduler;
 import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
@@ -11,7 +12,7 @@ import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.UtcOffsets;
-import com.wakefield.wex.protocol.codec.ContinueInputEncoder;
+import com.wakefield.wex.protocol.auction.AuctionInputs;
 import com.wakefield.wex.protocol.codec.LinkProgressInputEncoder;
 import com.wakefield.wex.protocol.codec.StartDayInputEncoder;
 import com.wakefield.wex.protocol.packing.OrderPacker;
@@ -23,7 +24,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Decides what the primary journals: mass cancel steps, and each gateway input exactly once.
+ * Decides what the primary journals: its own inputs, and each gateway input exactly once.
  *
  * <p>A run of inputs from one gateway is followed, in the same entry, by the sequence number of its last input. After a
  * failover or a broken link, a gateway simply resends all that is unacknowledged, and this class skips what the journal
@@ -32,9 +33,6 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class Sequencer {
     private static final int PROGRESS_LENGTH = Frame.HEADER_LENGTH + LinkProgressInputEncoder.BLOCK_LENGTH;
 
-    /** Bounds how long mass cancels can delay other inputs in each replication round trip. */
-    private static final int MASS_CANCEL_STEPS_PER_ENTRY = 2;
-
     private final EventLoop loop;
     private final Replica<PartitionState> replica;
     private final ClusterConfig config;
@@ -42,7 +40,8 @@ final class Sequencer {
     private final Long2ObjectHashMap<LinkProgress> progressByLinkId = new Long2ObjectHashMap<>();
     private final LinkProgressInputEncoder progressEncoder = new LinkProgressInputEncoder();
     private final UnsafeBuffer progressInput = Frame.allocate(progressEncoder);
-    private final UnsafeBuffer continueInput = Frame.allocate(new ContinueInputEncoder());
+    private final ContinuationScheduler continuations;
+
     /** The last orders of the open run, which the open entry has room for but does not hold yet. */
     private final OrderPacker packer = new OrderPacker();
 
@@ -53,7 +52,6 @@ final class Sequencer {
     private final long[] batchLinkSequences = new long[InputBatch.CAPACITY];
 
     private boolean hasOpenRun;
-    private long continuePosition;
 
     /** The last journaled input of one gateway process, whether or not it is saved yet. */
     static final class LinkProgress {
@@ -72,14 +70,15 @@ final class Sequencer {
         this.replica = replica;
         this.config = config;
         this.partition = partition;
+        continuations = new ContinuationScheduler(loop, replica, this::appendOwnInput);
     }
 
     /** Call this on becoming the serving primary, when every entry is applied. Starts an empty journal. */
     void start() {
         progressByLinkId.clear();
         batch.clear();
-        continuePosition = 0;
         MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
+        continuations.start(engine.getMonotonicTimeNs());
         if (engine.getTradingDay() == 0) {
             StartDayInputEncoder startDay = new StartDayInputEncoder();
             UnsafeBuffer input = Frame.allocate(startDay);
@@ -99,6 +98,9 @@ final class Sequencer {
                 settings.maxSweepOrders());
         if (!rules.equals(engine.getRules())) {
             appendOwnInput(ControlInputs.encodePartitionRules(rules));
+        }
+        if (!settings.getAuctionRules().equals(engine.getAuctionRules())) {
+            appendOwnInput(AuctionInputs.encodeRules(settings.getAuctionRules()));
         }
     }
 
@@ -160,13 +162,7 @@ final class Sequencer {
             return;
         }
         journalBatch();
-        if (replica.getAppliedPosition() > continuePosition
-                && replica.getStateMachine().getPipeline().hasUnfinishedMassCancel()) {
-            for (int step = 0; step < MASS_CANCEL_STEPS_PER_ENTRY; step++) {
-                appendOwnInput(continueInput);
-            }
-            continuePosition = replica.getEndPosition();
-        }
+        continuations.appendInputs(replica.getStateMachine().getPipeline().getPendingWork());
     }
 
     /** Journals an input that comes from no gateway. The replica must be able to append. */

@@ -2,6 +2,7 @@ package com.wakefield.wex.checker;
 
 import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.Liquidity;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
@@ -109,9 +110,11 @@ final class CancelFinalityChecker {
 
         void checkEvent(ReportDecoder report) {
             ReportType type = report.reportType();
+            // Only the journal tells whether an auction was sequenced before the mass cancel.
+            boolean isContinuousFill = type == ReportType.FILLED && report.liquidity() != Liquidity.AUCTION;
             if (type == ReportType.CANCELED) {
                 inferMassCancel(report);
-            } else if ((type == ReportType.FILLED || type == ReportType.REPLACED) && isCovered(report)) {
+            } else if ((isContinuousFill || type == ReportType.REPLACED) && isCovered(report)) {
                 findings.addViolation(
                         Promise.CANCEL_FINALITY,
                         "order " + report.firstOrderId() + " of session " + report.session() + " was " + type

@@ -118,7 +118,13 @@ final class EventReplay {
     private void pairFill(ReportDecoder report) {
         TradeId id = new TradeId(report.symbol(), report.symbolSequence());
         boolean buyerRests = (report.side() == Side.BUY) == (report.liquidity() == Liquidity.ADDED);
-        Fill fill = new Fill(report.side(), new Trade(report.matchId(), report.quantity(), report.price(), buyerRests));
+        Side restingSide = buyerRests ? Side.BUY : Side.SELL;
+        Trade trade = new Trade(
+                report.matchId(),
+                report.quantity(),
+                report.price(),
+                report.liquidity() == Liquidity.AUCTION ? Side.NONE : restingSide);
+        Fill fill = new Fill(report.side(), trade);
         Fill counterpart = unpairedFills.remove(id);
         if (counterpart == null) {
             unpairedFills.put(id, fill);
@@ -132,7 +138,7 @@ final class EventReplay {
 
     private record TradeId(long symbol, long symbolSequence) {}
 
-    private record Trade(long matchId, int quantity, int price, boolean buyerRests) {}
+    private record Trade(long matchId, int quantity, int price, Side restingSide) {}
 
     private record Fill(Side side, Trade trade) {}
 
@@ -154,7 +160,7 @@ final class EventReplay {
             short timeInForce = request.timeInForceRaw();
             if (request.action() == Action.CANCEL && request.quantity() > 0) {
                 getTerms(session).put(request.requestId(), new RequestTerms(TimeInForce.DAY, request.quantity()));
-            } else if (timeInForce == TimeInForce.IOC.value() || timeInForce == TimeInForce.FOK.value()) {
+            } else if (timeInForce > TimeInForce.DAY.value() && timeInForce <= TimeInForce.ON_CLOSE.value()) {
                 getTerms(session).put(request.requestId(), new RequestTerms(request.timeInForce(), 0));
             }
         }

@@ -50,8 +50,11 @@ final class FeedVerifier {
                 .collect(Collectors.groupingBy(FeedDigest::symbol));
     }
 
-    /** Checks the book as a whole input with the given timestamp left it. */
+    /** Checks the book as a whole input with the given timestamp left it. An auction counts as one input. */
     void onInputEnd(long timestampNs) {
+        if (book.isInAuction()) {
+            return;
+        }
         checkStaleMarks(timestampNs);
         if (book.getSymbolSequence() >= nextSequence) {
             checkBooks();

@@ -12,11 +12,13 @@ import com.wakefield.wex.checker.reference.ReferenceExchange;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.attribute.AttributeDecoder;
+import com.wakefield.wex.protocol.codec.AuctionStepInputDecoder;
 import com.wakefield.wex.protocol.codec.DelistInputDecoder;
 import com.wakefield.wex.protocol.codec.HaltInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
+import com.wakefield.wex.protocol.codec.PreOpenInputDecoder;
 import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
@@ -53,7 +55,7 @@ final class JournalDigester {
     private final List<FeedVerifier> changedFeeds = new ArrayList<>();
     private final Frame frame = new Frame();
     private final AttributeDecoder attributes = new AttributeDecoder();
-    private final OrderInputDecoder orderInput = new OrderInputDecoder();
+    private final OrderInputDecoder orderDecoder = new OrderInputDecoder();
     private final ReferenceExchange exchange = new ReferenceExchange(this::onReport);
 
     /** The replay checks the feeds of {@code histories}, and adds checkpoints where their streams start and end. */
@@ -151,6 +153,8 @@ final class JournalDigester {
         if (input.getType() == HaltInputDecoder.TEMPLATE_ID
                 || input.getType() == MarketHoursInputDecoder.TEMPLATE_ID
                 || input.getType() == DelistInputDecoder.TEMPLATE_ID
+                || input.getType() == PreOpenInputDecoder.TEMPLATE_ID
+                || input.getType() == AuctionStepInputDecoder.TEMPLATE_ID
                 || input.getType() == RecoveryInputDecoder.TEMPLATE_ID) {
             // A change of status is an event without a report.
             changedFeeds.addAll(feeds.values());
@@ -184,13 +188,11 @@ final class JournalDigester {
             fixHasher.skipReportsBefore(report);
         }
         if (StreamHasher.needsRequest(report)) {
-            attributes.wrap(frame.decode(orderInput));
-            // A negative ID is a FIX gateway's digest of a ClOrdID. The history shows the order of those requests.
-            boolean reordered = report.requestId() > 0
-                    && orderInput.loginNumber() == session.loginNumber
-                    && report.requestId() <= session.requestId;
-            session.loginNumber = orderInput.loginNumber();
-            session.requestId = report.requestId();
+            OrderInputDecoder deferredCancel = exchange.findDeferredCancel();
+            OrderInputDecoder orderInput = deferredCancel != null ? deferredCancel : frame.decode(orderDecoder);
+            attributes.wrap(orderInput);
+            boolean reordered =
+                    deferredCancel == null && session.recordAnswer(orderInput.loginNumber(), report.requestId());
             session.hasher.addRequest(Hashes.hashRequest(orderInput.request(), attributes), reordered);
             if (fixHasher != null) {
                 fixHasher.addRequest(Hashes.hashRequestTerms(orderInput.request(), attributes), reordered);
@@ -232,6 +234,16 @@ final class JournalDigester {
         Session(StreamHasher hasher, @Nullable StreamHasher fixHasher) {
             this.hasher = hasher;
             this.fixHasher = fixHasher;
+        }
+
+        /** Returns whether the request was sequenced after a later one of its login. */
+        boolean recordAnswer(int answeredLoginNumber, long answeredRequestId) {
+            // A negative ID is a FIX gateway's digest of a ClOrdID. The history shows the order of those requests.
+            boolean reordered =
+                    answeredRequestId > 0 && answeredLoginNumber == loginNumber && answeredRequestId <= requestId;
+            loginNumber = answeredLoginNumber;
+            requestId = answeredRequestId;
+            return reordered;
         }
     }
 }

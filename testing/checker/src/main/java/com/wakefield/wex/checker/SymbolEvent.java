@@ -42,6 +42,8 @@ record SymbolEvent(
 
     /** Returns a key that is unique within the symbol. The two reports of a trade differ in the lowest bit. */
     long getKey() {
-        return toKey(symbolSequence) + (liquidity == Liquidity.REMOVED ? 1 : 0);
+        boolean isSecond =
+                liquidity == Liquidity.REMOVED || (liquidity == Liquidity.AUCTION && order.side() == Side.SELL);
+        return toKey(symbolSequence) + (isSecond ? 1 : 0);
     }
 }

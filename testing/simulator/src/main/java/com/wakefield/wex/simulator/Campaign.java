@@ -13,12 +13,14 @@ import java.util.stream.Stream;
 final class Campaign {
     private static final int SEEDS_PER_PROGRESS_MESSAGE = 5_000;
 
+    private final boolean hasAuctions;
     private final Consumer<String> progressOutput;
     private final SortedMap<Long, Throwable> failuresBySeed = new TreeMap<>();
     private final SortedMap<String, LongSummaryStatistics> countsByEvent = new TreeMap<>();
     private long finishedSeedCount;
 
-    Campaign(Consumer<String> progressOutput) {
+    Campaign(boolean hasAuctions, Consumer<String> progressOutput) {
+        this.hasAuctions = hasAuctions;
         this.progressOutput = progressOutput;
     }
 
@@ -60,7 +62,7 @@ final class Campaign {
     private void runSeed(long seed) {
         RunLog log = new RunLog(null);
         try {
-            RandomScenario.runSeed(seed, log);
+            RandomScenario.runSeed(seed, hasAuctions, log);
         } catch (AssertionError | RuntimeException e) {
             addFailure(seed, e);
         }

@@ -4,8 +4,11 @@ import com.wakefield.wex.checker.reference.ReferenceBook;
 import com.wakefield.wex.checker.reference.ReferenceExchange;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.protocol.codec.Liquidity;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.Side;
 import java.util.HashSet;
 import java.util.Set;
 import org.agrona.collections.Long2LongHashMap;
@@ -23,8 +26,18 @@ final class ExpectedResults {
     private final Set<OrderKey> effectiveOrders = new HashSet<>();
     private final Set<OrderKey> busyOrders = new HashSet<>();
 
+    private long continuousTradeCount;
+    private long auctionVolume;
+    private long lastEpoch;
+    private boolean wasInAuction;
+
     void applyEntry(LogRecord entry) {
         entry.forEachInput(input, exchange);
+        if (entry.getEpoch() != lastEpoch && wasInAuction) {
+            RunLog.count("auction: continued after a failover");
+        }
+        lastEpoch = entry.getEpoch();
+        wasInAuction = exchange.getBooks().stream().anyMatch(ReferenceBook::isInAuction);
     }
 
     long getLastReportSequence(int session) {
@@ -36,10 +49,16 @@ final class ExpectedResults {
         return book == null ? 0 : book.getSymbolSequence();
     }
 
-    long getTradeCount() {
-        return exchange.getBooks().stream()
-                .mapToLong(ReferenceBook::getTradeCount)
-                .sum();
+    long getContinuousTradeCount() {
+        return continuousTradeCount;
+    }
+
+    long getAuctionVolume() {
+        return auctionVolume;
+    }
+
+    boolean areAllSymbolsTrading() {
+        return exchange.getBooks().stream().allMatch(book -> book.getStatus() == MarketStatus.OPEN);
     }
 
     boolean hasUnfinishedMassCancel() {
@@ -61,6 +80,14 @@ final class ExpectedResults {
 
     private void onExpectedReport(ReportDecoder report) {
         lastReportSequencesBySession.put(report.session(), report.reportSequence());
+        continuousTradeCount += report.liquidity() == Liquidity.ADDED ? 1 : 0;
+        if (report.liquidity() == Liquidity.AUCTION && report.side() == Side.BUY) {
+            auctionVolume += report.quantity();
+            RunLog.count("auction: trade");
+        }
+        if (exchange.findDeferredCancel() != null) {
+            RunLog.count("auction: deferred cancel");
+        }
         if (report.reportType() == ReportType.ACCEPTED || report.reportType() == ReportType.REPLACED) {
             OrderKey key = new OrderKey(report.session(), report.orderId());
             if (!effectiveOrders.add(key)) {

@@ -28,11 +28,15 @@ final class ItchReader extends SupervisedProcess {
     private static final byte SEQUENCED_DATA_PACKET = 'S';
     private static final byte ORDER_EXECUTED_MESSAGE = 'E';
 
+    private static final byte CROSS_TRADE_MESSAGE = 'Q';
+    private static final int CROSS_SHARES_OFFSET = 12;
+
     private final SimulatedCluster cluster;
     private final int partition;
     private final Credentials credentials;
     private final List<byte[]> packets = new ArrayList<>();
     private long executionCount;
+    private long crossVolume;
 
     ItchReader(SimulatedCluster cluster, int partition) {
         super(cluster.getSimulation().getHost("itch-reader-" + partition));
@@ -42,10 +46,12 @@ final class ItchReader extends SupervisedProcess {
                 cluster.getConfig().getAccounts(AccessProtocol.ITCH).get(0).credentials();
     }
 
-    /** Returns whether the feed has had exactly one execution message for each saved trade. */
+    /**
+     * Returns whether the feed has had exactly one execution message for each saved trade, and the auctions' shares.
+     */
     boolean isCaughtUp() {
-        return executionCount
-                == cluster.getMonitor(partition).getExpectedResults().getTradeCount();
+        ExpectedResults expected = cluster.getMonitor(partition).getExpectedResults();
+        return executionCount == expected.getContinuousTradeCount() && crossVolume == expected.getAuctionVolume();
     }
 
     @Override
@@ -71,6 +77,8 @@ final class ItchReader extends SupervisedProcess {
         if (index == packets.size()) {
             packets.add(packet);
             executionCount += packet[1] == ORDER_EXECUTED_MESSAGE ? 1 : 0;
+            crossVolume +=
+                    packet[1] == CROSS_TRADE_MESSAGE ? ByteBuffer.wrap(packet).getLong(CROSS_SHARES_OFFSET) : 0;
         } else if (!Arrays.equals(packets.get(index), packet)) {
             throw new AssertionError(
                     getName() + " received two different messages with sequence number " + (index + 1));

@@ -3,6 +3,7 @@ package com.wakefield.wex.simulator;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.wakefield.wex.config.MarketCommand;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.Node;
@@ -44,15 +45,17 @@ final class RandomScenario {
      *
      * @throws AssertionError if an invariant is violated
      */
-    static void runSeed(long seed, RunLog log) {
+    static void runSeed(long seed, boolean hasAuctions, RunLog log) {
         Simulation simulation = new Simulation(seed);
-        RunParameters parameters = RunParameters.draw(simulation.getRandom());
+        RunParameters drawn = RunParameters.draw(simulation.getRandom());
+        // The sweep limit is also the size of an auction's steps.
+        RunParameters parameters = hasAuctions && seed % 2 == 0 ? drawn.withSetting("max_sweep_orders", "1") : drawn;
         log.capture(simulation, () -> {
             RunLog.trace("simulator", parameters);
             try (simulation) {
                 EarlierDays earlierDays = new EarlierDays(new SimulatedCluster(simulation, parameters));
                 int dayCount = Choices.pick(simulation.getRandom(), List.of(0, 0, 0, 1, 1, 2, 3));
-                new RandomScenario(simulation, earlierDays.runDays(dayCount)).runPhases();
+                new RandomScenario(simulation, earlierDays.runDays(dayCount)).runPhases(hasAuctions);
                 earlierDays.verifyPastJournals();
             }
         });
@@ -61,11 +64,20 @@ final class RandomScenario {
         }
     }
 
-    private void runPhases() {
+    private void runPhases(boolean hasAuctions) {
+        AuctionDay auctionDay = hasAuctions ? new AuctionDay(exchange) : null;
+        if (auctionDay != null) {
+            repeatRandomly(
+                    simulation.drawLogUniform(MILLISECONDS.toNanos(30), MILLISECONDS.toNanos(500)),
+                    () -> runAuctionEvent(auctionDay));
+        }
         runLoadAndFaults();
         RunLog.trace("simulator", "load and faults have ended");
         exchange.waitUntilRecovered();
         injector.restartCorruptedNodes();
+        if (auctionDay != null) {
+            auctionDay.openMarket();
+        }
         if (random.nextBoolean()) {
             waitUntilFaultFree();
             new LastingFailure(exchange).verifyAvailability();
@@ -112,6 +124,29 @@ final class RandomScenario {
                 action.run();
             }
         });
+    }
+
+    private void runAuctionEvent(AuctionDay auctionDay) {
+        if (random.nextInt(4) > 0) {
+            auctionDay.sendRandomCommand();
+            disturbAuctions();
+            return;
+        }
+        auctionDay.collectLargeAuction();
+        scheduleWhileActive(AuctionDay.COLLECTION_NS, () -> {
+            auctionDay.sendCommands(List.of(MarketCommand.forMarket(MarketCommand.Action.OPEN)));
+            disturbAuctions();
+        });
+    }
+
+    /** An auction lasts a few round trips, so faults and cancels at uniformly random times would rarely hit one. */
+    private void disturbAuctions() {
+        for (int count = 0; count < 4; count++) {
+            scheduleWhileActive(random.nextLong(MILLISECONDS.toNanos(5)), this::sendRequests);
+        }
+        if (random.nextInt(3) == 0) {
+            injectWithRequestsInFlight(Fault.FAILOVER, drawReplica(), MILLISECONDS.toNanos(10));
+        }
     }
 
     private void sendRequests() {

@@ -32,6 +32,7 @@ final class RequestGenerator {
     private final List<Long> symbols;
     private final List<RequestDecoder> enteredOrders = new ArrayList<>();
     private final List<RequestDecoder> requestsWithOrderId = new ArrayList<>();
+    private boolean hasAuctionOrders;
 
     RequestGenerator(RandomGenerator random, List<Listing> listings) {
         this.random = random;
@@ -79,8 +80,15 @@ final class RequestGenerator {
         return getSuffix(requestsWithOrderId, count);
     }
 
+    void enableAuctionOrders() {
+        hasAuctionOrders = true;
+    }
+
     /** Draws from a mix of every action, with some invalid requests and some retries. */
     RequestDecoder drawRequest() {
+        if (hasAuctionOrders && random.nextInt(3) == 0) {
+            return drawAuctionOrder();
+        }
         int percentile = enteredOrders.isEmpty() ? 0 : random.nextInt(100);
         long symbol = Choices.pick(random, symbols);
         if (percentile < 42) {
@@ -135,6 +143,25 @@ final class RequestGenerator {
         Side side = drawSide();
         int price = MID_PRICE + TICK * (side == Side.BUY ? ticksThroughMid : -ticksThroughMid);
         return createLimitOrder(symbol, side, drawQuantity(), price, timeInForce);
+    }
+
+    /** Draws a day order in the first symbol that crosses most others of its kind. */
+    RequestDecoder drawCrossingOrder() {
+        return drawLimitOrder(symbols.get(0), random.nextInt(-1, 8), TimeInForce.DAY);
+    }
+
+    private RequestDecoder drawAuctionOrder() {
+        long symbol = Choices.pick(random, symbols);
+        TimeInForce timeInForce =
+                Choices.pick(random, List.of(TimeInForce.DAY, TimeInForce.ON_OPEN, TimeInForce.ON_CLOSE));
+        if (random.nextInt(4) > 0) {
+            return drawLimitOrder(symbol, random.nextInt(-3, 12), timeInForce);
+        }
+        return finishRequest(startRequest(Action.ENTER, symbol)
+                .side(drawSide())
+                .quantity(drawQuantity())
+                .orderType(OrderType.MARKET)
+                .timeInForce(timeInForce));
     }
 
     private RequestDecoder drawOrderWithFlags(long symbol) {

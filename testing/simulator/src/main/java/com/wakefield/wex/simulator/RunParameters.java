@@ -4,6 +4,7 @@ import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.MemberRules;
 import com.wakefield.wex.config.NodeCounts;
 import com.wakefield.wex.config.ReplyPolicy;
+import com.wakefield.wex.config.SettingsTable;
 import com.wakefield.wex.protocol.codec.SelfTradePrevention;
 import com.wakefield.wex.replication.log.LogSizes;
 import java.util.List;
@@ -41,7 +42,9 @@ record RunParameters(
                         false,
                         ClusterSettings.DEFAULTS.feedIntervalMs(),
                         ClusterSettings.DEFAULTS.timeZone(),
-                        Choices.pick(random, List.of(0, 3, 25, 25))),
+                        Choices.pick(random, List.of(0, 3, 25, 25)),
+                        ClusterSettings.DEFAULTS.auctionCollarPercent(),
+                        1),
                 new LogSizes(
                         Choices.pick(random, List.of(4096, 16_384, 65_536)),
                         MIN_CACHE_LENGTH,
@@ -51,6 +54,18 @@ record RunParameters(
                 Choices.pick(random, List.of(2048, 16_384, 262_144)),
                 List.of(drawMemberRules(random)),
                 random.nextInt(3) == 0);
+    }
+
+    RunParameters withSetting(String key, String value) {
+        return new RunParameters(
+                nodeCounts,
+                SettingsTable.replaceValue(settings, key, value),
+                logSizes,
+                symbolCount,
+                sessionCount,
+                socketBufferBytes,
+                members,
+                hasMatcherThreads);
     }
 
     /** Draws the first member's rules, with grace periods that faults outlast. */

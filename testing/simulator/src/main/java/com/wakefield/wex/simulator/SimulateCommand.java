@@ -35,6 +35,9 @@ public final class SimulateCommand implements Callable<Integer> {
     @Option(names = "--trace", description = "Run only the first seed, and print its faults, logs and messages.")
     private boolean trace;
 
+    @Option(names = "--auctions", description = "Also open, halt, reopen and close the market by auction.")
+    private boolean hasAuctions;
+
     @Option(
             names = {"-h", "--help"},
             usageHelp = true,
@@ -52,11 +55,11 @@ public final class SimulateCommand implements Callable<Integer> {
                     spec.commandLine(), "--count, --threads and --max-failures must be at least 1");
         }
         if (trace) {
-            RandomScenario.runSeed(firstSeed, new RunLog(System.out::println));
+            RandomScenario.runSeed(firstSeed, hasAuctions, new RunLog(System.out::println));
             return ExitCode.OK;
         }
         long startNs = System.nanoTime();
-        Campaign campaign = new Campaign(System.err::println);
+        Campaign campaign = new Campaign(hasAuctions, System.err::println);
         campaign.runSeeds(firstSeed, seedCount, threadCount, maxFailureCount);
         printResult(campaign, (System.nanoTime() - startNs) / 1e9);
         return campaign.getFailureCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;

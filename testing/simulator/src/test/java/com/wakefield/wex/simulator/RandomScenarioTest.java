@@ -14,7 +14,7 @@ class RandomScenarioTest {
 
     @Test
     void shouldKeepEveryInvariantUnderEveryKindOfFault() {
-        Campaign campaign = new Campaign(System.err::println);
+        Campaign campaign = new Campaign(false, System.err::println);
 
         campaign.runSeeds(1, SEED_COUNT, Math.min(4, Runtime.getRuntime().availableProcessors()), 1);
 
@@ -30,6 +30,19 @@ class RandomScenarioTest {
                         "day: the next day, with a replica down", "day: a new cluster", "stopped: its data is foreign");
     }
 
+    @Test
+    void shouldKeepEveryInvariantThroughAuctions() {
+        Campaign campaign = new Campaign(true, System.err::println);
+
+        campaign.runSeeds(1, SEED_COUNT / 2, Math.min(4, Runtime.getRuntime().availableProcessors()), 1);
+
+        assertThat(campaign.getFailuresBySeed())
+                .as("failures by seed; reproduce one with testing/simulator/simulate --auctions --trace --seed SEED")
+                .isEmpty();
+        assertThat(campaign.getCountsByEvent().keySet())
+                .contains("auction: trade", "auction: deferred cancel", "auction: continued after a failover");
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4})
     void shouldReproduceARunExactlyFromItsSeed(long seed) {
@@ -38,7 +51,7 @@ class RandomScenarioTest {
 
     private static List<String> traceSeed(long seed) {
         List<String> lines = new ArrayList<>();
-        RandomScenario.runSeed(seed, new RunLog(lines::add));
+        RandomScenario.runSeed(seed, false, new RunLog(lines::add));
         return lines;
     }
 }

@@ -71,7 +71,9 @@ abstract class ScriptedScenario {
                 false,
                 ClusterSettings.DEFAULTS.feedIntervalMs(),
                 ClusterSettings.DEFAULTS.timeZone(),
-                ClusterSettings.DEFAULTS.transitAllowanceMs());
+                ClusterSettings.DEFAULTS.transitAllowanceMs(),
+                ClusterSettings.DEFAULTS.auctionCollarPercent(),
+                ClusterSettings.DEFAULTS.auctionExtensionSeconds());
         LogSizes logSizes = new LogSizes(16_384, RunParameters.MIN_CACHE_LENGTH);
         return new RunParameters(counts, settings, logSizes, 1, 2, 65_536, List.of(), false);
     }

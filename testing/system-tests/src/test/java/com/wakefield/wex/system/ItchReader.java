@@ -17,8 +17,10 @@ import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -31,6 +33,7 @@ final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable 
     private final ITCH50Parser parser = new ITCH50Parser(createListener(this::applyMessage));
     private final Map<Long, Order> orders = new LinkedHashMap<>();
     private final Set<Long> matchNumbers = new HashSet<>();
+    private final List<String> auctionEvents = new ArrayList<>();
     private SoupBinTCPClient client;
     private String session = "";
     private long nextSequence = 1;
@@ -115,19 +118,20 @@ final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable 
         return matchNumbers;
     }
 
+    /** Returns the trading actions, imbalances and cross trades of {@code symbol}. */
+    List<String> listAuctionEvents(String symbol) {
+        return auctionEvents.stream()
+                .filter(event -> event.startsWith(symbol + " "))
+                .map(event -> event.substring(symbol.length() + 1))
+                .toList();
+    }
+
     /** Returns the shares at each level, by {@link #formatLevelKey}. */
     Map<String, Long> getLevelQuantities() {
         return orders.values().stream()
                 .collect(Collectors.toMap(
                         order -> formatLevelKey(
-                                new String(
-                                                ByteBuffer.allocate(Long.BYTES)
-                                                        .putLong(order.stock)
-                                                        .array(),
-                                                US_ASCII)
-                                        .strip(),
-                                order.side == ITCH50.BUY ? Side.BUY : Side.SELL,
-                                order.price),
+                                decodeText(order.stock), order.side == ITCH50.BUY ? Side.BUY : Side.SELL, order.price),
                         Order::shares,
                         Long::sum));
     }
@@ -170,6 +174,9 @@ final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable 
             nextSequence = Long.parseLong(
                     US_ASCII.decode(message).toString().substring(1).strip());
             snapshotEnded = true;
+        } else if (message.get(message.position()) == 'Q') {
+            recordCrossTrade(message.slice());
+            nextSequence++;
         } else {
             parser.message(message);
             assertThat(message.remaining()).as("bytes after the last field").isZero();
@@ -186,6 +193,9 @@ final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable 
         } else if (message instanceof ITCH50.OrderExecuted executed) {
             reduceOrder(executed.orderReferenceNumber, executed.executedShares);
             assertThat(matchNumbers.add(executed.matchNumber)).isTrue();
+        } else if (message instanceof ITCH50.OrderExecutedWithPrice executed) {
+            reduceOrder(executed.orderReferenceNumber, executed.executedShares);
+            assertThat(executed.printable).isEqualTo((byte) 'N');
         } else if (message instanceof ITCH50.OrderCancel cancel) {
             reduceOrder(cancel.orderReferenceNumber, cancel.canceledShares);
         } else if (message instanceof ITCH50.OrderDelete delete) {
@@ -195,7 +205,37 @@ final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable 
             orders.put(
                     replace.newOrderReferenceNumber,
                     new Order(original.stock, original.side, replace.price, replace.shares));
+        } else {
+            recordAuctionEvent(message);
         }
+    }
+
+    private void recordAuctionEvent(Object message) {
+        if (message instanceof ITCH50.StockTradingAction action) {
+            auctionEvents.add("%s state %c %s"
+                    .formatted(decodeText(action.stock), action.tradingState, decodeText(action.reason))
+                    .strip());
+        } else if (message instanceof ITCH50.NOII imbalance) {
+            auctionEvents.add("%s imbalance %c %d@%d %c%d"
+                    .formatted(
+                            decodeText(imbalance.stock),
+                            imbalance.crossType,
+                            imbalance.pairedShares,
+                            imbalance.nearPrice,
+                            imbalance.imbalanceDirection,
+                            imbalance.imbalanceShares));
+        }
+    }
+
+    /** Juncture 1.0.0 reads four bytes of shares, where ITCH 5.0 has eight. These are the specification's offsets. */
+    private void recordCrossTrade(ByteBuffer message) {
+        assertThat(message.remaining()).isEqualTo(40);
+        auctionEvents.add("%s cross %c %d@%d"
+                .formatted(decodeText(message.getLong(19)), message.get(39), message.getLong(11), message.getInt(27)));
+    }
+
+    private static String decodeText(long bytes) {
+        return new String(ByteBuffer.allocate(Long.BYTES).putLong(bytes).array(), US_ASCII).trim();
     }
 
     private void reduceOrder(long orderNumber, long shares) {

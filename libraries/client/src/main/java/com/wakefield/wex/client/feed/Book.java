@@ -3,6 +3,9 @@ package com.wakefield.wex.client.feed;
 import com.wakefield.wex.protocol.BookView;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.auction.AuctionType;
+import com.wakefield.wex.protocol.auction.HaltReason;
+import com.wakefield.wex.protocol.auction.Imbalance;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,9 +16,15 @@ public final class Book implements BookView {
     public static final int TOP_DEPTH = 1;
     public static final int MAX_DEPTH = 10;
 
+    // The fields of a status word, from its lowest bit.
+    private static final int REASON_SHIFT = 3;
+    private static final int AUCTION_SHIFT = 8;
+    private static final int AUCTION_MASK = 0b11;
+
     private final long symbol;
     private final BookSide bids;
     private final BookSide asks;
+    private final Imbalance imbalance = new Imbalance();
     private long sequence;
     private long timestampNs;
     private long volume;
@@ -23,6 +32,7 @@ public final class Book implements BookView {
     private int lastTradePrice;
     private int lastTradeQuantity;
     private TradingStatus status = TradingStatus.CLOSED;
+    private HaltReason haltReason = HaltReason.NONE;
     private boolean stale;
 
     /** Null unless a {@link FeedClient} keeps this book current. */
@@ -90,6 +100,34 @@ public final class Book implements BookView {
 
     public TradingStatus getStatus() {
         return status;
+    }
+
+    /** Returns the reason of the symbol's halt, or of the halt that its next auction ends. */
+    public HaltReason getHaltReason() {
+        return haltReason;
+    }
+
+    /** Returns the indicative price of the symbol's next auction, as a live view. */
+    public Imbalance getImbalance() {
+        return imbalance;
+    }
+
+    /** Returns the status, the halt's reason and the auction's type as on the wire. */
+    public int getStatusWord() {
+        return status.getCode()
+                | (haltReason.getCode() << REASON_SHIFT)
+                | (imbalance.getType().getCode() << AUCTION_SHIFT);
+    }
+
+    /** Reverses {@link #getStatusWord}, and clears the imbalance's other values. */
+    public void setStatusWord(long word) {
+        status = TradingStatus.fromCode(word & ((1 << REASON_SHIFT) - 1));
+        haltReason = HaltReason.fromCode((word & ((1 << AUCTION_SHIFT) - 1)) >>> REASON_SHIFT);
+        imbalance.set(AuctionType.fromCode((word >>> AUCTION_SHIFT) & AUCTION_MASK), 0, 0, 0);
+    }
+
+    public void setHaltReason(HaltReason haltReason) {
+        this.haltReason = haltReason;
     }
 
     /**
@@ -169,6 +207,8 @@ public final class Book implements BookView {
         setLastEvent(source.sequence, source.timestampNs);
         setTrades(source.volume, source.tradeCount, source.lastTradePrice, source.lastTradeQuantity);
         status = source.status;
+        haltReason = source.haltReason;
+        imbalance.copyFrom(source.imbalance);
         stale = source.isStale();
         return this;
     }
@@ -177,6 +217,7 @@ public final class Book implements BookView {
     public String toString() {
         return Symbols.decode(symbol) + " sequence " + sequence + " " + status + " bids " + bids + " asks " + asks
                 + " last " + lastTradeQuantity + "@" + Prices.format(lastTradePrice) + " volume " + volume
-                + " trades " + tradeCount;
+                + " trades " + tradeCount + (haltReason == HaltReason.NONE ? "" : " " + haltReason)
+                + (imbalance.getType() == AuctionType.NONE ? "" : " " + imbalance);
     }
 }

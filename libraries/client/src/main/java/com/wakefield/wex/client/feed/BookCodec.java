@@ -1,5 +1,7 @@
 package com.wakefield.wex.client.feed;
 
+import com.wakefield.wex.protocol.auction.AuctionType;
+import com.wakefield.wex.protocol.auction.Imbalance;
 import org.agrona.DirectBuffer;
 
 /**
@@ -7,8 +9,8 @@ import org.agrona.DirectBuffer;
  * is proportional to the length of its images.
  */
 public final class BookCodec {
-    /** Version 2 added {@link TradingStatus#HALTED}. */
-    public static final byte FORMAT_VERSION = 2;
+    /** Version 2 added {@link TradingStatus#HALTED}, and version 3 auctions and the reasons of halts. */
+    public static final byte FORMAT_VERSION = 3;
 
     /** An upper bound on the length of an encoded book. */
     public static final int MAX_LENGTH = 512;
@@ -23,17 +25,31 @@ public final class BookCodec {
     private final VarintCursor cursor = new VarintCursor(MAX_LENGTH);
     private final Book decoded = new Book(0);
 
+    /** Removes from {@code book} what a client of {@code formatVersion} cannot decode. */
+    public static void downgradeBook(Book book, int formatVersion) {
+        if (formatVersion < FORMAT_VERSION) {
+            TradingStatus haltedStatus = formatVersion >= 2 ? TradingStatus.HALTED : TradingStatus.CLOSED;
+            TradingStatus status = switch (book.getStatus()) {
+                case TRADING -> TradingStatus.TRADING;
+                case HALTED, REOPENING -> haltedStatus;
+                case CLOSED, PRE_OPEN -> TradingStatus.CLOSED;
+            };
+            book.setStatusWord(status.getCode());
+        }
+    }
+
     /** Returns bytes that are valid until the next call. */
     public DirectBuffer encodeImage(Book book) {
         cursor.clear();
         cursor.write(book.getSequence());
         cursor.writeSmall(RESERVED);
         cursor.write(book.getTimestampNs());
-        cursor.writeSmall(book.getStatus().getCode());
+        cursor.write(book.getStatusWord());
         cursor.write(book.getVolume());
         cursor.write(book.getTradeCount());
         cursor.write(book.getLastTradePrice());
         cursor.write(book.getLastTradeQuantity());
+        encodeImbalance(book.getImbalance());
         encodeSide(book.getBids(), BID_DIRECTION);
         encodeSide(book.getAsks(), ASK_DIRECTION);
         cursor.write(computeChecksum(book));
@@ -52,8 +68,9 @@ public final class BookCodec {
         long sequence = cursor.read();
         long reserved = cursor.read();
         decoded.setLastEvent(sequence, cursor.read());
-        decoded.setStatus(TradingStatus.fromCode(cursor.read()));
+        decoded.setStatusWord(cursor.read());
         decoded.setTrades(cursor.read(), cursor.read(), (int) cursor.read(), (int) cursor.read());
+        decodeImbalance(decoded.getImbalance());
         boolean valid = sequence >= book.getSequence()
                 && reserved == RESERVED
                 && decodeSide(decoded.getBids(), book.getBids().getCapacity(), BID_DIRECTION)
@@ -64,6 +81,24 @@ public final class BookCodec {
             book.copyFrom(decoded);
         }
         return valid;
+    }
+
+    private void encodeImbalance(Imbalance imbalance) {
+        if (imbalance.getType() != AuctionType.NONE) {
+            cursor.write(imbalance.getPrice());
+            cursor.write(imbalance.getPairedQuantity());
+            cursor.write(Math.max(0, imbalance.getSurplus()));
+            cursor.write(Math.max(0, -imbalance.getSurplus()));
+        }
+    }
+
+    private void decodeImbalance(Imbalance imbalance) {
+        if (imbalance.getType() != AuctionType.NONE) {
+            int price = (int) cursor.read();
+            long pairedQuantity = cursor.read();
+            long buySurplus = cursor.read();
+            imbalance.set(imbalance.getType(), price, pairedQuantity, buySurplus - cursor.read());
+        }
     }
 
     private void encodeSide(BookSide side, int direction) {
@@ -99,11 +134,16 @@ public final class BookCodec {
     private static long computeChecksum(Book book) {
         long hash = mixValue(1, book.getSequence());
         hash = mixValue(hash, book.getTimestampNs());
-        hash = mixValue(hash, book.getStatus().getCode());
+        hash = mixValue(hash, book.getStatusWord());
         hash = mixValue(hash, book.getVolume());
         hash = mixValue(hash, book.getTradeCount());
         hash = mixValue(hash, book.getLastTradePrice());
         hash = mixValue(hash, book.getLastTradeQuantity());
+        Imbalance imbalance = book.getImbalance();
+        if (imbalance.getType() != AuctionType.NONE) {
+            hash = mixValue(mixValue(hash, imbalance.getPrice()), imbalance.getPairedQuantity());
+            hash = mixValue(mixValue(hash, Math.max(0, imbalance.getSurplus())), Math.max(0, -imbalance.getSurplus()));
+        }
         return mixSide(mixSide(hash, book.getBids()), book.getAsks()) >>> Integer.SIZE;
     }
 

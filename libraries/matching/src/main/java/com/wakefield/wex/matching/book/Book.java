@@ -19,7 +19,7 @@ import org.agrona.UnsafeApi;
  * </pre>
  */
 public final class Book {
-    static final int BYTES = 128;
+    public static final int BYTES = 128;
 
     private static final int SYMBOL_OFFSET = 0;
     private static final int SEQUENCE_OFFSET = 8;
@@ -33,6 +33,23 @@ public final class Book {
         UnsafeApi.putLong(book + SYMBOL_OFFSET, symbol);
         BookSide.initialize(getSide(book, Request.BUY), Side.BUY);
         BookSide.initialize(getSide(book, Request.SELL), Side.SELL);
+    }
+
+    /** Allocates a record for each {@link OrderQueue} after the first. They never get a window, to stay small. */
+    public static long allocateQueues(NativeMemory memory, long symbol) {
+        int lengthBytes = (OrderQueue.VALUES.size() - 1) * BYTES;
+        long queues = memory.allocate(lengthBytes);
+        for (long queue = queues; queue < queues + lengthBytes; queue += BYTES) {
+            initialize(queue, symbol);
+            BookSide.setMissCount(getSide(queue, Request.BUY), Integer.MIN_VALUE);
+            BookSide.setMissCount(getSide(queue, Request.SELL), Integer.MIN_VALUE);
+        }
+        return queues;
+    }
+
+    public static boolean isEmpty(long book) {
+        return BookSide.getBestKey(getSide(book, Request.BUY)) == BookSide.NO_KEY
+                && BookSide.getBestKey(getSide(book, Request.SELL)) == BookSide.NO_KEY;
     }
 
     public static long getSymbol(long book) {

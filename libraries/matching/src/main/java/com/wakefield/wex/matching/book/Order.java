@@ -1,5 +1,6 @@
 package com.wakefield.wex.matching.book;
 
+import com.wakefield.wex.protocol.OrderFlags;
 import org.agrona.UnsafeApi;
 
 /**
@@ -19,7 +20,7 @@ import org.agrona.UnsafeApi;
  *     56     4  listing index of the symbol
  *     60     2  session
  *     62     1  side, as on the wire
- *     63     1  flags, as on the wire; bit 7: the order has an extension
+ *     63     1  flags, as on the wire; bits 3 to 5: its {@link OrderQueue}; bit 7: the order has an extension
  * </pre>
  */
 public final class Order {
@@ -38,6 +39,8 @@ public final class Order {
     private static final int SESSION_OFFSET = 60;
     private static final int SIDE_OFFSET = 62;
     private static final int FLAGS_OFFSET = 63;
+    private static final int QUEUE_SHIFT = 3;
+    private static final int QUEUE_MASK = 0b111 << QUEUE_SHIFT;
     private static final int EXTENSION_FLAG = 0x80;
 
     private Order() {}
@@ -48,7 +51,7 @@ public final class Order {
         UnsafeApi.putInt(order + LISTING_INDEX_OFFSET, listingIndex);
         UnsafeApi.putChar(order + SESSION_OFFSET, (char) session);
         UnsafeApi.putByte(order + SIDE_OFFSET, (byte) side);
-        UnsafeApi.putByte(order + FLAGS_OFFSET, (byte) (flags & ~EXTENSION_FLAG));
+        UnsafeApi.putByte(order + FLAGS_OFFSET, (byte) (flags & OrderFlags.ALL));
     }
 
     public static long getFirstOrderId(long order) {
@@ -73,6 +76,24 @@ public final class Order {
 
     public static boolean hasExtension(long order) {
         return (UnsafeApi.getByte(order + FLAGS_OFFSET) & EXTENSION_FLAG) != 0;
+    }
+
+    public static boolean isDisplayed(long order) {
+        return (getFlags(order) & QUEUE_MASK) == 0;
+    }
+
+    public static OrderQueue getQueue(long order) {
+        return OrderQueue.VALUES.get(getQueueIndex(getFlags(order)));
+    }
+
+    /** Returns the index of the queue in a result of {@link #getFlags}. */
+    public static int getQueueIndex(int flags) {
+        return (flags & QUEUE_MASK) >>> QUEUE_SHIFT;
+    }
+
+    public static void setQueue(long order, OrderQueue queue) {
+        int otherFlags = UnsafeApi.getByte(order + FLAGS_OFFSET) & ~QUEUE_MASK;
+        UnsafeApi.putByte(order + FLAGS_OFFSET, (byte) (otherFlags | (queue.getIndex() << QUEUE_SHIFT)));
     }
 
     public static int getPrice(long order) {

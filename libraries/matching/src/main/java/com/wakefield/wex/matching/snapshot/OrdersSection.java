@@ -9,7 +9,7 @@ import com.wakefield.wex.matching.book.Book;
 import com.wakefield.wex.matching.book.Order;
 import com.wakefield.wex.matching.book.OrderExtensions;
 import com.wakefield.wex.matching.book.OrderList;
-import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.matching.book.OrderQueue;
 import com.wakefield.wex.protocol.attribute.AttributeDecoder;
 import com.wakefield.wex.protocol.codec.Side;
 import java.io.DataInput;
@@ -32,12 +32,15 @@ final class OrdersSection implements SnapshotSection {
     private static final int END_OF_QUEUES = 0;
 
     /** The price of an order that has been read but not yet queued. */
-    private static final int UNQUEUED_PRICE = 0;
+    private static final int UNQUEUED_PRICE = -1;
 
     /** In the flags of an order, from format 5: a length byte and its attributes follow it. */
     private static final int ATTRIBUTES_FLAG = 0x80;
 
     private static final int ATTRIBUTES_FORMAT_VERSION = 5;
+
+    /** Earlier formats can have undefined flags of a request in the bits of the queue. */
+    private static final int QUEUES_FORMAT_VERSION = 5;
 
     private final MarketState state;
     private final UnsafeBuffer attributesBuffer = new UnsafeBuffer(new byte[1 << Byte.SIZE]);
@@ -131,6 +134,9 @@ final class OrdersSection implements SnapshotSection {
         Order.setOpenQuantity(order, input.readInt());
         Order.setFilledQuantity(order, input.readInt());
         Order.setPrice(order, UNQUEUED_PRICE);
+        if (formatVersion >= QUEUES_FORMAT_VERSION) {
+            state.assignQueue(order, decodeQueue(flags));
+        }
         if (formatVersion >= ATTRIBUTES_FORMAT_VERSION && (flags & ATTRIBUTES_FLAG) != 0) {
             readAttributes(input, order);
         }
@@ -149,16 +155,29 @@ final class OrdersSection implements SnapshotSection {
 
     private void writeQueues(DataOutput output) throws IOException {
         for (OrderBook book : state.books) {
-            for (Side side : SIDES) {
-                long bookSide = Book.getSide(book.getAddress(), side.value());
-                state.levels.forEachOrder(bookSide, order -> {
-                    output.writeShort(Order.getSession(order));
-                    output.writeLong(Order.getFirstOrderId(order));
-                    output.writeInt(Order.getPrice(order));
-                });
+            for (OrderQueue queue : book.getQueues()) {
+                writeQueue(output, book.getQueueAddress(queue));
             }
         }
         output.writeShort(END_OF_QUEUES);
+    }
+
+    private void writeQueue(DataOutput output, long queue) throws IOException {
+        for (Side side : SIDES) {
+            state.levels.forEachOrder(Book.getSide(queue, side.value()), order -> {
+                output.writeShort(Order.getSession(order));
+                output.writeLong(Order.getFirstOrderId(order));
+                output.writeInt(Order.getPrice(order));
+            });
+        }
+    }
+
+    private static OrderQueue decodeQueue(int flags) throws IOException {
+        int index = Order.getQueueIndex(flags);
+        if (index >= OrderQueue.VALUES.size()) {
+            throw new IOException("snapshot has an order with unknown queue index " + index);
+        }
+        return OrderQueue.VALUES.get(index);
     }
 
     private void readQueues(DataInput input) throws IOException {
@@ -171,7 +190,7 @@ final class OrdersSection implements SnapshotSection {
                 throw new IOException(
                         "snapshot queues unknown or repeated order " + firstOrderId + " of session " + session);
             }
-            state.levels.addOrder(state.getBookSide(order), handle, order, readPrice(input));
+            state.levels.addOrder(state.getBookSide(order), handle, order, readPrice(input, Order.getQueue(order)));
             queuedCount++;
         }
         if (queuedCount != state.orderIndex.getOrderCount()) {
@@ -180,9 +199,9 @@ final class OrdersSection implements SnapshotSection {
         }
     }
 
-    private static int readPrice(DataInput input) throws IOException {
+    private static int readPrice(DataInput input, OrderQueue queue) throws IOException {
         int price = input.readInt();
-        if (!Prices.isValid(price)) {
+        if (!queue.isValidPrice(price)) {
             throw new IOException("snapshot has an order with invalid price " + price);
         }
         return price;

@@ -29,6 +29,7 @@ public final class SnapshotCodec {
                 new Entry(2, new RestrictionsSection(state)),
                 new Entry(3, new LimitsSection(state)),
                 new Entry(5, new RecoverySection(state)),
+                new Entry(5, new AuctionsSection(state)),
                 new Entry(5, new MemberNamesSection(state)));
     }
 

@@ -14,6 +14,7 @@ import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.attribute.AttributeDecoder;
 import com.wakefield.wex.protocol.codec.FixOrderDecoder;
 import com.wakefield.wex.protocol.codec.FixOrderMessageDecoder;
+import com.wakefield.wex.protocol.codec.Liquidity;
 import com.wakefield.wex.protocol.codec.Reason;
 import org.agrona.DirectBuffer;
 
@@ -105,7 +106,11 @@ final class OrderMessageFormatter {
             writer.addInteger(FIX44Tags.LastQty, stored.lastQuantity());
             writer.addPrice(FIX44Tags.LastPx, stored.lastPrice());
             writer.addInteger(FIX44Tags.SecondaryExecID, stored.matchId());
-            writer.addInteger(FIX44Tags.LastLiquidityInd, stored.liquidity());
+            if (stored.liquidity() == Liquidity.AUCTION.value()) {
+                writer.addString(FIX44Tags.TradingSessionSubID, WexTags.AUCTION_SESSION);
+            } else {
+                writer.addInteger(FIX44Tags.LastLiquidityInd, stored.liquidity());
+            }
         } else if (execType == ExecTypeValues.Restated) {
             writer.addInteger(FIX44Tags.ExecRestatementReason, ExecRestatementReasonValues.PartialDeclineOfOrderQty);
         } else if (stored.reason() != 0

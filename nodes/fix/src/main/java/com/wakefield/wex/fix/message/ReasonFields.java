@@ -41,7 +41,7 @@ final class ReasonFields {
             case UNKNOWN_SYMBOL -> OrdRejReasonValues.UnknownSymbol;
             case MARKET_CLOSED, HALTED -> OrdRejReasonValues.ExchangeClosed;
             case OPEN_ORDER_LIMIT, QUANTITY_LIMIT, NOTIONAL_LIMIT, RATE_LIMIT -> OrdRejReasonValues.OrderExceedsLimit;
-            case INVALID_SIDE, INVALID_ORDER_TYPE, INVALID_TIME_IN_FORCE, INVALID_ATTRIBUTE ->
+            case INVALID_SIDE, INVALID_ORDER_TYPE, INVALID_TIME_IN_FORCE, TRADING_PHASE, INVALID_ATTRIBUTE ->
                 OrdRejReasonValues.UnsupportedOrderCharacteristic;
             case INVALID_QUANTITY -> OrdRejReasonValues.IncorrectQuantity;
             default -> OrdRejReasonValues.Other;

@@ -213,6 +213,8 @@ public final class RequestParser {
             case TimeInForceValues.Day -> request.timeInForce(TimeInForce.DAY);
             case TimeInForceValues.ImmediateOrCancel -> request.timeInForce(TimeInForce.IOC);
             case TimeInForceValues.FillOrKill -> request.timeInForce(TimeInForce.FOK);
+            case TimeInForceValues.AtTheOpening -> request.timeInForce(TimeInForce.ON_OPEN);
+            case TimeInForceValues.AtTheClose -> request.timeInForce(TimeInForce.ON_CLOSE);
             default -> {
                 refuse(Reason.INVALID_TIME_IN_FORCE, FIX44Tags.TimeInForce);
                 return;

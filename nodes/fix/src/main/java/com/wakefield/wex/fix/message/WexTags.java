@@ -10,5 +10,8 @@ public final class WexTags {
     public static final int CANCEL_ON_DISCONNECT_MS = 5006;
     public static final int REPORT_CONTRA_MEMBER = 5007;
 
+    /** The TradingSessionSubID of an auction's fill. Engines that validate FIX 4.4 would reject LastLiquidityInd 4. */
+    public static final String AUCTION_SESSION = "AUCTION";
+
     private WexTags() {}
 }

@@ -2,7 +2,6 @@ package com.wakefield.wex.marketdata.conflation;
 
 import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.BookSide;
-import com.wakefield.wex.client.feed.TradingStatus;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -14,13 +13,15 @@ import java.util.BitSet;
  *    word  field
  *       0  symbol sequence
  *       1  timestamp of the last event
- *       2  trading status code, above the stale bit
+ *       2  indicative price, above the status word and the stale bit
  *       3  volume
  *       4  trade count
  *       5  last trade quantity, above its price
- *  6 + 4n  bid level n: order count, above the price; 0 if there is no such level
- *  7 + 4n  bid level n: quantity
- *  8 + 4n  ask level n, in two words like the bid
+ *       6  paired quantity of the next auction
+ *       7  its surplus
+ *  8 + 4n  bid level n: order count, above the price; 0 if there is no such level
+ *  9 + 4n  bid level n: quantity
+ * 10 + 4n  ask level n, in two words like the bid
  * </pre>
  */
 public final class BookRecords {
@@ -30,8 +31,10 @@ public final class BookRecords {
     private static final int VOLUME_WORD = 3;
     private static final int TRADE_COUNT_WORD = 4;
     private static final int LAST_TRADE_WORD = 5;
-    private static final int BIDS_WORD = 6;
-    private static final int ASKS_WORD = 8;
+    private static final int PAIRED_WORD = 6;
+    private static final int SURPLUS_WORD = 7;
+    private static final int BIDS_WORD = 8;
+    private static final int ASKS_WORD = 10;
     private static final int WORDS_PER_LEVEL = 4;
     private static final int WORDS_PER_CACHE_LINE = 8;
     private static final long STALE_BIT = 1;
@@ -107,7 +110,9 @@ public final class BookRecords {
     long writeBook(int topicIndex, Book book, int depth) {
         return updateWord(topicIndex, SEQUENCE_WORD, book.getSequence())
                 | updateWord(topicIndex, TIMESTAMP_WORD, book.getTimestampNs())
-                | updateWord(topicIndex, STATE_WORD, encodeState(book.getStatus(), book.isStale()))
+                | updateWord(topicIndex, STATE_WORD, encodeState(book))
+                | updateWord(topicIndex, PAIRED_WORD, book.getImbalance().getPairedQuantity())
+                | updateWord(topicIndex, SURPLUS_WORD, book.getImbalance().getSurplus())
                 | updateWord(topicIndex, VOLUME_WORD, book.getVolume())
                 | updateWord(topicIndex, TRADE_COUNT_WORD, book.getTradeCount())
                 | updateWord(
@@ -133,7 +138,13 @@ public final class BookRecords {
         long state = getPublishedWord(topicIndex, STATE_WORD);
         long lastTrade = getWord(topicIndex, LAST_TRADE_WORD);
         target.setLastEvent(getSequence(topicIndex), getTimestampNs(topicIndex));
-        target.setStatus(TradingStatus.fromCode(state >>> 1));
+        target.setStatusWord((int) state >>> 1);
+        target.getImbalance()
+                .set(
+                        target.getImbalance().getType(),
+                        (int) (state >>> Integer.SIZE),
+                        getWord(topicIndex, PAIRED_WORD),
+                        getWord(topicIndex, SURPLUS_WORD));
         target.setStale((state & STALE_BIT) != 0);
         target.setTrades(getWord(topicIndex, VOLUME_WORD), getWord(topicIndex, TRADE_COUNT_WORD), (int) lastTrade, (int)
                 (lastTrade >>> Integer.SIZE));
@@ -177,8 +188,8 @@ public final class BookRecords {
         return ((changedBits | -changedBits) >>> (Long.SIZE - 1)) << wordIndex;
     }
 
-    private static long encodeState(TradingStatus status, boolean stale) {
-        return ((long) status.getCode() << 1) | (stale ? STALE_BIT : 0);
+    private static long encodeState(Book book) {
+        return packInts(book.getImbalance().getPrice(), book.getStatusWord() << 1) | (book.isStale() ? STALE_BIT : 0);
     }
 
     private static long packInts(int high, int low) {

@@ -9,6 +9,7 @@ import com.wakefield.wex.protocol.ReservedCommandIds;
 import com.wakefield.wex.protocol.UtcOffsets;
 import com.wakefield.wex.protocol.codec.AuditInputDecoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
+import com.wakefield.wex.protocol.codec.PreOpenInputDecoder;
 import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
 
 /**
@@ -16,8 +17,10 @@ import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
  * symbol is halted, and system events tell whether the market is open, so the close halts no symbol.
  */
 final class DayAnnouncer {
+    static final char TRADING = 'T';
+
     private static final char HALTED = 'H';
-    private static final char TRADING = 'T';
+    private static final char QUOTATION_ONLY = 'Q';
     private static final char UNANNOUNCED = '-';
 
     private static final int STANDARD_ROUND_LOT = 100;
@@ -66,6 +69,7 @@ final class DayAnnouncer {
         switch (input.getType()) {
             case StartDayInputDecoder.TEMPLATE_ID -> onStartDay(timestampNs, input);
             case MarketHoursInputDecoder.TEMPLATE_ID -> onMarketHours();
+            case PreOpenInputDecoder.TEMPLATE_ID -> onPreOpen();
             case AuditInputDecoder.TEMPLATE_ID ->
                 onCommand(input.decode(new AuditInputDecoder()).commandId());
             default -> {}
@@ -92,7 +96,7 @@ final class DayAnnouncer {
     }
 
     void onStatusChanged(OrderBook book) {
-        if (state.phase() == Phase.OPEN || state.isFirstVersion()) {
+        if (state.phase() == Phase.OPEN || state.isFirstVersion() || engine.isPreOpen()) {
             announceTradingState(book);
         }
     }
@@ -104,7 +108,7 @@ final class DayAnnouncer {
             target.writeDirectory(book, getRoundLot(book));
             int index = book.getListingIndex();
             if (index < tradingStates.length() && tradingStates.charAt(index) != UNANNOUNCED) {
-                target.writeTradingAction(book, tradingStates.charAt(index) == HALTED);
+                target.writeTradingAction(book, tradingStates.charAt(index));
             }
         }
     }
@@ -127,7 +131,10 @@ final class DayAnnouncer {
         boolean isClosed = engine.getMarketStatus() == MarketStatus.CLOSED;
         if (isClosed && state.phase() == Phase.OPEN) {
             enterPhase(Phase.CLOSED, "M");
-        } else if (!isClosed && (state.phase() == Phase.PRE_OPEN || state.phase() == Phase.CLOSED)) {
+        } else if (!isClosed
+                && (state.phase() == Phase.PRE_OPEN
+                        || state.phase() == Phase.COLLECTING
+                        || state.phase() == Phase.CLOSED)) {
             if (!state.isFirstVersion()) {
                 engine.getBooks().forEach(this::announceTradingState);
             }
@@ -135,9 +142,17 @@ final class DayAnnouncer {
         }
     }
 
+    private void onPreOpen() {
+        if (state.phase() == Phase.PRE_OPEN && engine.isPreOpen()) {
+            enterPhase(Phase.COLLECTING, state.hasSystemHours() ? "" : "S");
+        }
+    }
+
     private void onCommand(long commandId) {
         if (commandId == ReservedCommandIds.END_OF_DAY && !state.hasEnded()) {
-            enterPhase(state.hasOpened() ? Phase.ENDED : Phase.ENDED_UNOPENED, "EC");
+            Phase unopenedPhase =
+                    state.phase() == Phase.COLLECTING ? Phase.ENDED_AFTER_COLLECTING : Phase.ENDED_UNOPENED;
+            enterPhase(state.hasOpened() ? Phase.ENDED : unopenedPhase, "EC");
         }
     }
 
@@ -150,8 +165,10 @@ final class DayAnnouncer {
         while (tradingStates.length() <= book.getListingIndex()) {
             tradingStates.append(UNANNOUNCED);
         }
-        tradingStates.setCharAt(book.getListingIndex(), isHalted(book) ? HALTED : TRADING);
-        encoder.writeTradingAction(book, isHalted(book));
+        char unhaltedState = book.getStatus().isCollecting() ? QUOTATION_ONLY : TRADING;
+        char tradingState = isHalted(book) ? HALTED : unhaltedState;
+        tradingStates.setCharAt(book.getListingIndex(), tradingState);
+        encoder.writeTradingAction(book, tradingState);
     }
 
     private int getRoundLot(OrderBook book) {
@@ -173,6 +190,6 @@ final class DayAnnouncer {
         if (book.getStatus() == MarketStatus.CLOSED && !state.isFirstVersion()) {
             return book.isHalted() || book.isDelisted();
         }
-        return book.getStatus() != MarketStatus.OPEN;
+        return book.getStatus() == MarketStatus.CLOSED || book.getStatus() == MarketStatus.HALTED;
     }
 }

@@ -11,7 +11,7 @@ import com.wakefield.wex.protocol.UtcOffsets;
 record DayState(Phase phase, int version, UtcOffsets utcOffsets) {
     static final int SECOND_VERSION = 0;
 
-    /** From this version, system hours start with the market, and round lots depend on the price. */
+    /** From this version, system hours start when orders are accepted, and round lots depend on the price. */
     static final int ROUND_LOT_VERSION = 4;
 
     static final DayState START = new DayState(Phase.NOT_STARTED, SECOND_VERSION, UtcOffsets.UTC);
@@ -19,10 +19,13 @@ record DayState(Phase phase, int version, UtcOffsets utcOffsets) {
     enum Phase {
         NOT_STARTED(""),
         PRE_OPEN("OS"),
+        /** The market has collected orders, but not opened yet. */
+        COLLECTING("OS"),
         OPEN("OSQ"),
         CLOSED("OSQM"),
         /** The day has ended although its market never opened. */
         ENDED_UNOPENED("OSEC"),
+        ENDED_AFTER_COLLECTING("OSEC"),
         ENDED("OSQMEC");
 
         private final String eventCodes;
@@ -46,7 +49,10 @@ record DayState(Phase phase, int version, UtcOffsets utcOffsets) {
 
     /** Returns whether Start of System Hours has been sent. */
     boolean hasSystemHours() {
-        return hasOpened() || version < ROUND_LOT_VERSION;
+        return hasOpened()
+                || phase == Phase.COLLECTING
+                || phase == Phase.ENDED_AFTER_COLLECTING
+                || version < ROUND_LOT_VERSION;
     }
 
     /** Returns the system events that lead to this state. */

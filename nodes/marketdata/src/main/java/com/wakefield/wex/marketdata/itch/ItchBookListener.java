@@ -3,6 +3,8 @@ package com.wakefield.wex.marketdata.itch;
 import com.wakefield.wex.matching.BookListener;
 import com.wakefield.wex.matching.OrderBook;
 import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.protocol.auction.AuctionType;
+import com.wakefield.wex.protocol.auction.Imbalance;
 import com.wakefield.wex.protocol.codec.Side;
 
 /** Writes the ITCH message of each change of the books. */
@@ -23,6 +25,22 @@ class ItchBookListener implements BookListener {
     @Override
     public void onOrderExecuted(int listingIndex, long exchangeOrderId, int price, int quantity, long matchId) {
         encoder.writeExecution(listingIndex, exchangeOrderId, quantity, matchId);
+    }
+
+    @Override
+    public void onOrderExecutedInAuction(
+            int listingIndex, long exchangeOrderId, int price, int quantity, long matchId) {
+        encoder.writeAuctionExecution(listingIndex, exchangeOrderId, price, quantity, matchId);
+    }
+
+    @Override
+    public void onAuction(OrderBook book, AuctionType type, int price, long quantity, long lastMatchId) {
+        encoder.writeCrossTrade(book.getListingIndex(), type, price, quantity, lastMatchId);
+    }
+
+    @Override
+    public void onImbalance(OrderBook book, Imbalance imbalance) {
+        encoder.writeImbalance(book, imbalance);
     }
 
     @Override

@@ -3,6 +3,10 @@ package com.wakefield.wex.marketdata.itch;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.wakefield.wex.matching.OrderBook;
+import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.auction.AuctionType;
+import com.wakefield.wex.protocol.auction.HaltReason;
+import com.wakefield.wex.protocol.auction.Imbalance;
 import com.wakefield.wex.protocol.codec.Side;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -20,6 +24,10 @@ final class ItchEncoder {
     private static final int TRADING_ACTION_LENGTH = 25;
 
     private static final int EXECUTED_LENGTH = 31;
+    private static final int EXECUTED_WITH_PRICE_LENGTH = 36;
+    private static final int CROSS_TRADE_LENGTH = 40;
+    private static final int IMBALANCE_LENGTH = 50;
+    private static final int REASON_LENGTH = 4;
     private static final int CANCEL_LENGTH = 23;
     private static final int DELETE_LENGTH = 19;
     private static final int REPLACE_LENGTH = 35;
@@ -77,9 +85,12 @@ final class ItchEncoder {
                 .put(message);
     }
 
-    void writeTradingAction(OrderBook book, boolean halted) {
+    void writeTradingAction(OrderBook book, char tradingState) {
+        HaltReason reason = book.isHalted() ? book.getOwnHaltReason() : book.getStatusReason();
+        String code = tradingState == DayAnnouncer.TRADING ? "" : reason.getItchCode();
+        String text = tradingState + " " + code + " ".repeat(REASON_LENGTH - code.length());
         putSymbol(startMessage('H', TRADING_ACTION_LENGTH, getLocate(book.getListingIndex())), book.getListingIndex())
-                .put((halted ? "H     " : "T     ").getBytes(US_ASCII));
+                .put(text.getBytes(US_ASCII));
     }
 
     void writeAdd(int listingIndex, long exchangeOrderId, Side side, int price, int quantity) {
@@ -95,6 +106,37 @@ final class ItchEncoder {
                 .putLong(exchangeOrderId)
                 .putInt(quantity)
                 .putLong(matchId);
+    }
+
+    /** The execution is not printable, because the cross trade has the auction's whole volume. */
+    void writeAuctionExecution(int listingIndex, long exchangeOrderId, int price, int quantity, long matchId) {
+        startMessage('C', EXECUTED_WITH_PRICE_LENGTH, getLocate(listingIndex))
+                .putLong(exchangeOrderId)
+                .putInt(quantity)
+                .putLong(matchId)
+                .put((byte) 'N')
+                .putInt(price);
+    }
+
+    void writeCrossTrade(int listingIndex, AuctionType type, int price, long quantity, long matchId) {
+        putSymbol(startMessage('Q', CROSS_TRADE_LENGTH, getLocate(listingIndex)).putLong(quantity), listingIndex)
+                .putInt(price)
+                .putLong(matchId)
+                .put(getCrossType(type));
+    }
+
+    void writeImbalance(OrderBook book, Imbalance imbalance) {
+        int price = imbalance.getPrice();
+        ByteBuffer message = startMessage('I', IMBALANCE_LENGTH, getLocate(book.getListingIndex()))
+                .putLong(imbalance.getPairedQuantity())
+                .putLong(Math.abs(imbalance.getSurplus()))
+                .put(getImbalanceDirection(imbalance));
+        putSymbol(message, book.getListingIndex())
+                .putInt(price) // far price
+                .putInt(price) // near price
+                .putInt(price == 0 ? Prices.roundDown(book.getLastOrReferencePrice()) : price)
+                .put(getCrossType(imbalance.getType()))
+                .put((byte) (price == 0 ? ' ' : 'L')); // the near price's deviation: unknown, or under 1%
     }
 
     void writeCancel(int listingIndex, long exchangeOrderId, int canceledQuantity) {
@@ -121,6 +163,22 @@ final class ItchEncoder {
                 .put((byte) type)
                 .putShort((short) locate)
                 .putLong(timeOfDayNs);
+    }
+
+    private static byte getCrossType(AuctionType type) {
+        return switch (type) {
+            case OPENING -> 'O';
+            case REOPENING -> 'H';
+            case CLOSING -> 'C';
+            case NONE -> throw new IllegalArgumentException("auction type NONE has no cross type");
+        };
+    }
+
+    private static byte getImbalanceDirection(Imbalance imbalance) {
+        if (imbalance.getSurplus() != 0) {
+            return (byte) (imbalance.getSurplus() > 0 ? 'B' : 'S');
+        }
+        return (byte) (imbalance.getPairedQuantity() > 0 ? 'N' : 'O');
     }
 
     private static int getLocate(int listingIndex) {

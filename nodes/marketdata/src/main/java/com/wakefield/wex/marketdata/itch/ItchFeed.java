@@ -218,6 +218,13 @@ public final class ItchFeed implements AutoCloseable {
         }
 
         @Override
+        public void onOrderExecutedInAuction(
+                int listingIndex, long exchangeOrderId, int price, int quantity, long matchId) {
+            super.onOrderExecutedInAuction(listingIndex, exchangeOrderId, price, quantity, matchId);
+            snapshots.recordRemoval(exchangeOrderId, quantity);
+        }
+
+        @Override
         public void onOrderReduced(int listingIndex, long exchangeOrderId, int canceledQuantity) {
             super.onOrderReduced(listingIndex, exchangeOrderId, canceledQuantity);
             snapshots.recordRemoval(exchangeOrderId, canceledQuantity);

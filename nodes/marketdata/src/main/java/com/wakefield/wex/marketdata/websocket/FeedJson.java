@@ -8,6 +8,9 @@ import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.BookSide;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.auction.AuctionType;
+import com.wakefield.wex.protocol.auction.HaltReason;
+import com.wakefield.wex.protocol.auction.Imbalance;
 import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -71,7 +74,23 @@ public final class FeedJson {
             json.writeNumberField("last_quantity", book.getLastTradeQuantity());
             json.writeNumberField("volume", book.getVolume());
             json.writeNumberField("trade_count", book.getTradeCount());
+            if (book.getHaltReason() != HaltReason.NONE) {
+                json.writeStringField("halt_reason", book.getHaltReason().name().toLowerCase(Locale.ROOT));
+            }
+            if (book.getImbalance().getType() != AuctionType.NONE) {
+                writeImbalance(json, book.getImbalance());
+            }
         });
+    }
+
+    private static void writeImbalance(JsonGenerator json, Imbalance imbalance) throws IOException {
+        json.writeObjectFieldStart("auction");
+        json.writeStringField("type", imbalance.getType().name().toLowerCase(Locale.ROOT));
+        json.writeStringField(
+                "indicative_price", imbalance.getPrice() == 0 ? null : Prices.format(imbalance.getPrice()));
+        json.writeNumberField("paired_quantity", imbalance.getPairedQuantity());
+        json.writeNumberField("surplus", imbalance.getSurplus());
+        json.writeEndObject();
     }
 
     private static void writeLevels(JsonGenerator json, String name, BookSide side) throws IOException {

@@ -84,7 +84,7 @@ final class MassCancel {
             if (firstOrderId == 0 || firstOrderId > maxFirstOrderId) {
                 // Later orders have higher IDs, so this book never needs another visit.
                 bookIndex++;
-            } else if (canceledCount == countLimit) {
+            } else if (canceledCount == countLimit || book == reporter.auctionBook) {
                 return false;
             } else {
                 removeOrder(book, firstOrderId);

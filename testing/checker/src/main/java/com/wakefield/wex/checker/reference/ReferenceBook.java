@@ -7,6 +7,7 @@ import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.attribute.Attribute;
+import com.wakefield.wex.protocol.auction.HaltReason;
 import com.wakefield.wex.protocol.codec.Liquidity;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
@@ -45,6 +46,7 @@ public final class ReferenceBook {
     private final Int2ObjectHashMap<NavigableMap<Long, ReferenceOrder>> ordersBySession = new Int2ObjectHashMap<>();
     private final Map<LatestId, ReferenceOrder> replacedOrders = new HashMap<>();
     private MarketStatus status;
+    private HaltReason haltReason = HaltReason.NONE;
     private long symbolSequence;
     private int lastTradePrice;
     private int lastTradeQuantity;
@@ -78,12 +80,41 @@ public final class ReferenceBook {
         symbolSequence++;
     }
 
+    /** Makes the status so far that of the listing, which is no event. */
+    void resetSequence() {
+        symbolSequence = 0;
+    }
+
     void moveSequence(int recoveryNumber) {
         symbolSequence = Recoveries.moveCounter(symbolSequence, recoveryNumber);
     }
 
     public MarketStatus getStatus() {
         return status;
+    }
+
+    public HaltReason getHaltReason() {
+        return haltReason;
+    }
+
+    /** Returns whether the book is between the first and the last report of an auction, which no feed may show. */
+    public boolean isInAuction() {
+        return reporter.auctionBook == this;
+    }
+
+    boolean isCollecting() {
+        return status == MarketStatus.PRE_OPEN || status == MarketStatus.REOPENING;
+    }
+
+    /** Returns whether an order with {@code timeInForce} rests without trading on arrival. */
+    boolean collectsOrder(TimeInForce timeInForce) {
+        return isCollecting() || timeInForce == TimeInForce.ON_OPEN || timeInForce == TimeInForce.ON_CLOSE;
+    }
+
+    List<ReferenceOrder> listOrders() {
+        return ordersBySession.values().stream()
+                .flatMap(orders -> orders.values().stream())
+                .toList();
     }
 
     public int getLastTradePrice() {
@@ -131,6 +162,11 @@ public final class ReferenceBook {
         beginEvent(ReportType.ACCEPTED, order, order.openQuantity);
         reporter.sendReport(order.attributes);
 
+        if (collectsOrder(timeInForce)) {
+            order.timeInForce = timeInForce;
+            addRestingOrder(order);
+            return;
+        }
         IntPredicate acceptsPrice = getAcceptedPrices(order);
         Reason cancelReason = timeInForce == TimeInForce.FOK ? findKillReason(order, acceptsPrice) : Reason.NONE;
         if (cancelReason == Reason.NONE) {
@@ -177,7 +213,9 @@ public final class ReferenceBook {
         reporter.sendReport(order.attributes);
 
         if (losesPriority) {
-            matchOrder(order, order::acceptsPrice);
+            if (!collectsOrder(order.timeInForce)) {
+                matchOrder(order, order::acceptsPrice);
+            }
             if (order.openQuantity > 0) {
                 addRestingOrder(order);
             }
@@ -202,9 +240,10 @@ public final class ReferenceBook {
         return orders == null || orders.isEmpty() ? 0 : orders.firstKey();
     }
 
-    void setStatus(MarketStatus newStatus) {
-        if (newStatus != status) {
+    void setStatus(MarketStatus newStatus, HaltReason newReason) {
+        if (newStatus != status || newReason != haltReason) {
             status = newStatus;
+            haltReason = newReason;
             symbolSequence++;
         }
     }
@@ -360,13 +399,8 @@ public final class ReferenceBook {
         resting.filledQuantity += quantity;
         incoming.openQuantity -= quantity;
         incoming.filledQuantity += quantity;
-        lastTradePrice = resting.price;
-        centerPrice = resting.price;
-        lastTradeQuantity = quantity;
-        volume += quantity;
-        tradeCount++;
+        recordTrade(resting.price, quantity);
 
-        symbolSequence++;
         long matchId = reporter.assignMatchId();
         beginEvent(ReportType.FILLED, resting, quantity).matchId(matchId).liquidity(Liquidity.ADDED);
         sendFill(resting, incoming);
@@ -382,27 +416,56 @@ public final class ReferenceBook {
         reporter.sendReport(order.attributes.with(Attribute.CONTRA_MEMBER, contraMember));
     }
 
+    void executeAuctionTrade(ReferenceAuction.Trade trade, int price) {
+        recordTrade(price, trade.quantity());
+        long matchId = reporter.assignMatchId();
+        for (ReferenceOrder order : List.of(trade.buy(), trade.sell())) {
+            reduceRestingOrder(order, trade.quantity());
+            order.filledQuantity += trade.quantity();
+            beginEvent(ReportType.FILLED, order, trade.quantity())
+                    .price(price)
+                    .matchId(matchId)
+                    .liquidity(Liquidity.AUCTION);
+            sendFill(order, order == trade.buy() ? trade.sell() : trade.buy());
+        }
+    }
+
+    private void recordTrade(int price, int quantity) {
+        lastTradePrice = price;
+        centerPrice = price;
+        lastTradeQuantity = quantity;
+        volume += quantity;
+        tradeCount++;
+        symbolSequence++;
+    }
+
     private void addRestingOrder(ReferenceOrder order) {
-        ReferenceLevel level = getLevelsByPrice(order.side).computeIfAbsent(order.price, ReferenceLevel::new);
-        level.appendOrder(order);
-        level.quantity += order.openQuantity;
+        if (order.isDisplayed()) {
+            ReferenceLevel level = getLevelsByPrice(order.side).computeIfAbsent(order.price, ReferenceLevel::new);
+            level.appendOrder(order);
+            level.quantity += order.openQuantity;
+        }
         getOrders(order.session).put(order.firstOrderId, order);
         reporter.countOpenOrders(order.session, 1);
     }
 
     /** Takes {@code quantity} shares from a resting order, and removes the order if none remain. */
     private void reduceRestingOrder(ReferenceOrder order, int quantity) {
-        ReferenceLevel level = Objects.requireNonNull(order.level);
-        level.quantity -= quantity;
         order.openQuantity -= quantity;
         if (order.openQuantity == 0) {
-            level.removeOrder(order);
             getOrders(order.session).remove(order.firstOrderId);
             replacedOrders.remove(new LatestId(order.session, order.orderId));
             reporter.countOpenOrders(order.session, -1);
         }
-        if (level.getOrderCount() == 0) {
-            getLevelsByPrice(order.side).remove(order.price);
+        if (order.isDisplayed()) {
+            ReferenceLevel level = Objects.requireNonNull(order.level);
+            level.quantity -= quantity;
+            if (order.openQuantity == 0) {
+                level.removeOrder(order);
+            }
+            if (level.getOrderCount() == 0) {
+                getLevelsByPrice(order.side).remove(order.price);
+            }
         }
     }
 

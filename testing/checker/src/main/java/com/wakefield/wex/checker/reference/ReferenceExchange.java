@@ -12,9 +12,11 @@ import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.attribute.AttributeDecoder;
 import com.wakefield.wex.protocol.attribute.ShortSale;
+import com.wakefield.wex.protocol.auction.Imbalance;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.BooleanType;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
+import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderType;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
@@ -25,6 +27,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,8 @@ public final class ReferenceExchange implements InputHandler {
     private final ReferenceMarket market;
     private final AttributeDecoder attributes = new AttributeDecoder();
     private final OrderInputDecoder orderInput = new OrderInputDecoder();
+
+    private @Nullable OrderInputDecoder deferredCancel;
 
     public ReferenceExchange(ReportListener listener) {
         this.reporter = new Reporter(listener);
@@ -51,6 +56,19 @@ public final class ReferenceExchange implements InputHandler {
         return Collections.unmodifiableList(market.books);
     }
 
+    public boolean needsAuctionStep() {
+        return market.auctions.needsStep();
+    }
+
+    public Imbalance computeImbalance(ReferenceBook book) {
+        return market.auctions.computeImbalance(book);
+    }
+
+    /** During a report that answers a cancel which has waited for an auction, returns that cancel; otherwise null. */
+    public @Nullable OrderInputDecoder findDeferredCancel() {
+        return deferredCancel;
+    }
+
     public boolean hasUnfinishedMassCancel() {
         return !market.massCancels.isEmpty();
     }
@@ -61,6 +79,7 @@ public final class ReferenceExchange implements InputHandler {
         if (input.getType() == OrderInputDecoder.TEMPLATE_ID) {
             onOrder(input.decode(orderInput));
         } else {
+            reporter.setAnswer(0, 0);
             market.onControlInput(input);
         }
     }
@@ -91,6 +110,10 @@ public final class ReferenceExchange implements InputHandler {
             market.massCancels.startRequested(new MassCancel(input, market.books, reporter));
         } else if (book == null) {
             refuseRequest(input, ReportType.REJECTED, Reason.UNKNOWN_SYMBOL);
+        } else if (book.isInAuction() && request.action() == Action.CANCEL) {
+            deferCancel(input, book, reason);
+        } else if (book.isInAuction() && request.action() != Action.MASS_CANCEL) {
+            refuseRequest(input, ReportType.BUSY, Reason.NONE);
         } else if (reason != Reason.NONE) {
             refuseRequest(input, ReportType.REJECTED, reason);
         } else {
@@ -98,6 +121,24 @@ public final class ReferenceExchange implements InputHandler {
             executeRequest(input, book);
             chargeSweep(session);
         }
+    }
+
+    private void deferCancel(OrderInputDecoder input, ReferenceBook book, Reason reason) {
+        OrderInputEncoder encoder = new OrderInputEncoder();
+        UnsafeBuffer copy = Frame.allocate(encoder);
+        copy.putBytes(encoder.offset(), input.buffer(), input.offset(), input.limit() - input.offset());
+        OrderInputDecoder cancel = new Frame().wrap(copy, 0).decode(new OrderInputDecoder());
+        market.auctions.deferAnswer(() -> {
+            deferredCancel = cancel;
+            attributes.wrap(cancel);
+            reporter.setAnswer(cancel.request().requestId(), cancel.queuedUs());
+            if (reason == Reason.NONE) {
+                executeRequest(cancel, book);
+            } else {
+                refuseRequest(cancel, ReportType.REJECTED, reason);
+            }
+            deferredCancel = null;
+        });
     }
 
     private static boolean isDuplicate(OrderInputDecoder input, long mark) {
@@ -137,7 +178,7 @@ public final class ReferenceExchange implements InputHandler {
         RequestDecoder request = input.request();
         int session = input.session();
         if (request.action() == Action.ENTER) {
-            if (admitOrder(input, book, request.side(), request.flags(), 0)) {
+            if (admitOrder(input, book, request.side(), request.flags(), request.timeInForce(), 0)) {
                 ReferenceOrder order = new ReferenceOrder(
                         session,
                         request.orderId(),
@@ -159,7 +200,7 @@ public final class ReferenceExchange implements InputHandler {
             if (MassCancel.findCovering(order, book, reporter) != null) {
                 removeCoveredOrders(input, book, List.of(order));
                 refuseRequest(input, ReportType.NOT_OPEN, Reason.NONE);
-            } else if (admitOrder(input, book, order.side, order.flags, order.filledQuantity)) {
+            } else if (admitOrder(input, book, order.side, order.flags, order.timeInForce, order.filledQuantity)) {
                 book.replaceOrder(session, order.firstOrderId, request.orderId(), request.quantity(), request.price());
             }
         }
@@ -178,7 +219,13 @@ public final class ReferenceExchange implements InputHandler {
     }
 
     /** Returns whether the trading status and the protections allow a valid enter or replace. Answers it if not. */
-    private boolean admitOrder(OrderInputDecoder input, ReferenceBook book, Side side, int flags, int filledQuantity) {
+    private boolean admitOrder(
+            OrderInputDecoder input,
+            ReferenceBook book,
+            Side side,
+            int flags,
+            TimeInForce timeInForce,
+            int filledQuantity) {
         RequestDecoder request = input.request();
         SessionRules rules = reporter.getSession(input.session()).rules;
         boolean isVersion3 = reporter.rules.version() >= 3;
@@ -187,12 +234,15 @@ public final class ReferenceExchange implements InputHandler {
         if (reason == Reason.NONE) {
             reason = checkSymbolRules(book, side, request.price());
         }
+        if (reason == Reason.NONE && request.action() == Action.ENTER && book.collectsOrder(timeInForce)) {
+            reason = checkCollectedOrder(book, timeInForce, reporter.getSession(input.session()));
+        }
         if (reason != Reason.NONE) {
             refuseRequest(input, ReportType.REJECTED, reason);
             return false;
         }
         int openQuantity = request.quantity() - (isVersion3 ? filledQuantity : 0);
-        if (openQuantity <= 0) {
+        if (openQuantity <= 0 || book.collectsOrder(timeInForce)) {
             return true;
         }
         // A post-only order is refused at the first share that it would trade.
@@ -201,6 +251,20 @@ public final class ReferenceExchange implements InputHandler {
         boolean readsBook =
                 book.isReachedBy(order) || (hasMeteredScan(request) && book.needsMoreLevels(order, quantity, 0));
         return !readsBook || admitCrossingOrder(input, book, order);
+    }
+
+    private Reason checkCollectedOrder(ReferenceBook book, TimeInForce timeInForce, ReferenceSession session) {
+        boolean isImmediate = timeInForce == TimeInForce.IOC || timeInForce == TimeInForce.FOK;
+        if (isImmediate || (timeInForce == TimeInForce.ON_OPEN && book.getStatus() != MarketStatus.PRE_OPEN)) {
+            return Reason.TRADING_PHASE;
+        }
+        return hasCapacity(session) ? Reason.NONE : Reason.OPEN_ORDER_LIMIT;
+    }
+
+    private boolean hasCapacity(ReferenceSession session) {
+        return session.openOrderCount < reporter.rules.maxOpenOrdersPerSession()
+                && session.openOrderCount / MarketRules.OPEN_ORDERS_PER_FREE_ORDER + reporter.openOrderCount
+                        < reporter.rules.maxOpenOrders();
     }
 
     private boolean admitCrossingOrder(OrderInputDecoder input, ReferenceBook book, ReferenceOrder order) {
@@ -298,16 +362,14 @@ public final class ReferenceExchange implements InputHandler {
         if (request.orderTypeRaw() > OrderType.MARKET.value() || (postOnly && request.orderType() != OrderType.LIMIT)) {
             return Reason.INVALID_ORDER_TYPE;
         }
-        if (request.timeInForceRaw() > TimeInForce.FOK.value()
-                || (postOnly && request.timeInForce() != TimeInForce.DAY)) {
+        TimeInForce lastDefined = reporter.rules.version() >= 4 ? TimeInForce.ON_CLOSE : TimeInForce.FOK;
+        if (request.timeInForceRaw() > lastDefined.value() || (postOnly && request.timeInForce() != TimeInForce.DAY)) {
             return Reason.INVALID_TIME_IN_FORCE;
         }
         Reason reason = validateQuantityAndPrice(request, request.orderType());
         boolean mayRest = request.orderType() == OrderType.LIMIT && request.timeInForce() == TimeInForce.DAY;
-        boolean hasCapacity = session.openOrderCount < reporter.rules.maxOpenOrdersPerSession()
-                && session.openOrderCount / MarketRules.OPEN_ORDERS_PER_FREE_ORDER + reporter.openOrderCount
-                        < reporter.rules.maxOpenOrders();
-        return reason == Reason.NONE && mayRest && !hasCapacity ? Reason.OPEN_ORDER_LIMIT : reason;
+
+        return reason == Reason.NONE && mayRest && !hasCapacity(session) ? Reason.OPEN_ORDER_LIMIT : reason;
     }
 
     private static Reason validateQuantityAndPrice(RequestDecoder request, OrderType orderType) {

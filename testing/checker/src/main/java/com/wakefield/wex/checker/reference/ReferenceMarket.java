@@ -7,6 +7,10 @@ import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.auction.AuctionRules;
+import com.wakefield.wex.protocol.auction.HaltReason;
+import com.wakefield.wex.protocol.codec.AuctionRulesInputDecoder;
+import com.wakefield.wex.protocol.codec.AuctionStepInputDecoder;
 import com.wakefield.wex.protocol.codec.AuditInputDecoder;
 import com.wakefield.wex.protocol.codec.ContinueInputDecoder;
 import com.wakefield.wex.protocol.codec.DelistInputDecoder;
@@ -22,6 +26,7 @@ import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
 import com.wakefield.wex.protocol.codec.MemberNameInputDecoder;
 import com.wakefield.wex.protocol.codec.OperatorCancelInputDecoder;
 import com.wakefield.wex.protocol.codec.PartitionRulesInputDecoder;
+import com.wakefield.wex.protocol.codec.PreOpenInputDecoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
 import com.wakefield.wex.protocol.codec.ReferencePriceInputDecoder;
@@ -29,9 +34,12 @@ import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.SessionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
+import com.wakefield.wex.protocol.codec.TimerInputDecoder;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -48,12 +56,13 @@ final class ReferenceMarket {
     final List<ReferenceBook> books = new ArrayList<>();
     final Set<Long> blockedMemberIds = new HashSet<>();
     final MassCancelSchedule massCancels;
+    final ReferenceAuctionSchedule auctions;
     ReferenceDebt debt = ReferenceDebt.NONE;
 
     /** Each of these two may contain {@link Symbols#ALL}. A symbol that is closed on its own is delisted. */
     private final Set<Long> closedSymbols = new HashSet<>();
 
-    private final Set<Long> haltedSymbols = new HashSet<>();
+    private final Map<Long, HaltReason> haltReasons = new HashMap<>();
     private final Int2ObjectHashMap<Consumer<Frame>> handlersByType = new Int2ObjectHashMap<>();
     private final Reporter reporter;
     private int lastRecoveryNumber;
@@ -62,11 +71,12 @@ final class ReferenceMarket {
     ReferenceMarket(Reporter reporter) {
         this.reporter = reporter;
         this.massCancels = new MassCancelSchedule(reporter, books);
+        this.auctions = new ReferenceAuctionSchedule(this, reporter);
         addHandler(new StartDayInputDecoder(), this::startDay);
         addHandler(new PartitionRulesInputDecoder(), rules -> changeRules(PartitionRules.decode(rules)));
         addHandler(
                 new SymbolRulesInputDecoder(),
-                rules -> listSymbol(rules.symbol(), rules.referencePrice()).collarBasisPoints =
+                rules -> listSymbol(rules.symbol(), rules.referencePrice(), rules.haltReason()).collarBasisPoints =
                         rules.collarBasisPoints());
         addHandler(
                 new ReferencePriceInputDecoder(),
@@ -81,10 +91,12 @@ final class ReferenceMarket {
         addHandler(
                 new KillSwitchInputDecoder(),
                 command -> blockMember(command.memberId(), Booleans.decode(command.blocked())));
-        addHandler(new MarketHoursInputDecoder(), command -> closeMarket(!Booleans.decode(command.open())));
-        addHandler(
-                new HaltInputDecoder(),
-                command -> setCondition(haltedSymbols, command.symbol(), Booleans.decode(command.halted())));
+        addHandler(new MarketHoursInputDecoder(), this::setMarketHours);
+        addHandler(new PreOpenInputDecoder(), unused -> openMarket(true));
+        addHandler(new HaltInputDecoder(), this::applyHalt);
+        addHandler(new AuctionRulesInputDecoder(), rules -> auctions.rules = AuctionRules.decode(rules));
+        addHandler(new TimerInputDecoder(), timer -> auctions.advanceTime(timer.timeNs()));
+        addHandler(new AuctionStepInputDecoder(), unused -> auctions.runStep());
         addHandler(new DelistInputDecoder(), this::delistSymbol);
         addHandler(new RecoveryInputDecoder(), recovery -> recoverPartition(recovery.recoveryNumber()));
         addHandler(new HistoryInputDecoder(), unused -> reporter.startIdRange(tradingDay));
@@ -149,9 +161,14 @@ final class ReferenceMarket {
         return blockedMemberIds.stream().anyMatch(session::belongsTo);
     }
 
-    private ReferenceBook listSymbol(long symbol, int referencePrice) {
+    private ReferenceBook listSymbol(long symbol, int referencePrice, int haltReasonCode) {
         return booksBySymbol.computeIfAbsent(symbol, unused -> {
+            if (haltReasonCode != 0) {
+                haltReasons.put(symbol, HaltReason.fromCode(haltReasonCode));
+            }
             ReferenceBook book = new ReferenceBook(symbol, referencePrice, getStatus(symbol), reporter);
+            auctions.updateStatus(book);
+            book.resetSequence();
             book.moveSequence(reporter.rules.version() >= 3 ? lastRecoveryNumber : 0);
             books.add(book);
             return book;
@@ -159,15 +176,47 @@ final class ReferenceMarket {
     }
 
     private void delistSymbol(DelistInputDecoder command) {
-        if (command.symbol() != Symbols.ALL) {
-            setCondition(closedSymbols, command.symbol(), Booleans.decode(command.delisted()));
+        if (booksBySymbol.containsKey(command.symbol())) {
+            setMembership(closedSymbols, command.symbol(), Booleans.decode(command.delisted()));
+            books.forEach(auctions::updateStatus);
         }
     }
 
-    private void closeMarket(boolean closed) {
-        if (setCondition(closedSymbols, Symbols.ALL, closed)) {
-            massCancels.startUnrequested(session -> true, Reason.MARKET_CLOSED);
+    private void setMarketHours(MarketHoursInputDecoder command) {
+        if (Booleans.decode(command.open())) {
+            openMarket(false);
+        } else if (!closedSymbols.contains(Symbols.ALL)) {
+            auctions.scheduleClose();
+            closedSymbols.add(Symbols.ALL);
+            books.forEach(auctions::updateStatus);
+            auctions.expireOrdersIfDue();
         }
+    }
+
+    private void openMarket(boolean isPreOpen) {
+        if (!auctions.isClosing) {
+            closedSymbols.remove(Symbols.ALL);
+            auctions.isPreOpen = isPreOpen;
+            books.forEach(auctions::updateStatus);
+        }
+    }
+
+    private void applyHalt(HaltInputDecoder command) {
+        long symbol = command.symbol();
+        if (!Booleans.decode(command.halted())) {
+            HaltReason endedReason = haltReasons.remove(symbol);
+            if (endedReason != null && command.auctionDelayMs() > 0) {
+                books.stream()
+                        .filter(book -> symbol == Symbols.ALL || symbol == book.getSymbol())
+                        .filter(book -> getStatus(book.getSymbol()) != MarketStatus.CLOSED)
+                        .filter(book -> !haltReasons.containsKey(book.getSymbol()))
+                        .forEach(book -> auctions.scheduleReopening(
+                                book, endedReason, command.auctionDelayMs(), symbol != Symbols.ALL));
+            }
+        } else if (symbol == Symbols.ALL || booksBySymbol.containsKey(symbol)) {
+            haltReasons.put(symbol, HaltReason.fromCode(command.reason()));
+        }
+        books.forEach(auctions::updateStatus);
     }
 
     private void blockMember(long memberId, boolean blocked) {
@@ -195,8 +244,19 @@ final class ReferenceMarket {
         ReferenceBook book = booksBySymbol.get(cancel.symbol());
         if (cancel.session() == 0 && (book != null || cancel.symbol() == Symbols.ALL)) {
             massCancels.startUnrequested(session -> session.belongsTo(cancel.memberId()), book, Reason.OPERATOR_CANCEL);
-        } else if (book != null && book.isOpen(cancel.session(), cancel.firstOrderId())) {
-            book.cancelOrder(cancel.session(), cancel.firstOrderId(), 0, Reason.OPERATOR_CANCEL);
+        } else if (book != null) {
+            int session = cancel.session();
+            long firstOrderId = cancel.firstOrderId();
+            Runnable action = () -> {
+                if (book.isOpen(session, firstOrderId)) {
+                    book.cancelOrder(session, firstOrderId, 0, Reason.OPERATOR_CANCEL);
+                }
+            };
+            if (book.isInAuction()) {
+                auctions.deferAnswer(action);
+            } else {
+                action.run();
+            }
         }
     }
 
@@ -218,6 +278,7 @@ final class ReferenceMarket {
             reporter.findSessions(
                             session -> reporter.rules.version() >= 3 ? session.isJournaled : session.rules != null)
                     .forEach(this::sendRecoveryNotice);
+            auctions.continueAuction(Integer.MAX_VALUE);
             massCancels.startUnrequested(session -> true, Reason.PARTITION_RECOVERED);
             while (!massCancels.isEmpty()) {
                 massCancels.runNextStep();
@@ -234,21 +295,20 @@ final class ReferenceMarket {
         reporter.sendReport();
     }
 
-    /** Returns whether the condition has just begun. It is ignored for a symbol that is not listed. */
-    private boolean setCondition(Set<Long> symbols, long symbol, boolean applies) {
-        boolean isKnown = symbol == Symbols.ALL || booksBySymbol.containsKey(symbol);
-        boolean hasBegun = isKnown && setMembership(symbols, symbol, applies);
-        books.forEach(book -> book.setStatus(getStatus(book.getSymbol())));
-        return hasBegun;
+    boolean isHalted(long symbol) {
+        return haltReasons.containsKey(Symbols.ALL) || haltReasons.containsKey(symbol);
     }
 
-    private MarketStatus getStatus(long symbol) {
+    HaltReason getHaltReason(long symbol) {
+        return haltReasons.getOrDefault(symbol, haltReasons.getOrDefault(Symbols.ALL, HaltReason.NONE));
+    }
+
+    /** Returns the status of a symbol that awaits no auction. */
+    MarketStatus getStatus(long symbol) {
         if (closedSymbols.contains(Symbols.ALL) || closedSymbols.contains(symbol)) {
             return MarketStatus.CLOSED;
         }
-        return haltedSymbols.contains(Symbols.ALL) || haltedSymbols.contains(symbol)
-                ? MarketStatus.HALTED
-                : MarketStatus.OPEN;
+        return isHalted(symbol) ? MarketStatus.HALTED : MarketStatus.OPEN;
     }
 
     /** Returns whether {@code id} was added. */

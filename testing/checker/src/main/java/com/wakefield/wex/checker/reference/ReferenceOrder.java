@@ -2,6 +2,7 @@ package com.wakefield.wex.checker.reference;
 
 import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.TimeInForce;
 import org.jspecify.annotations.Nullable;
 
 /** An order of the reference book. */
@@ -16,6 +17,7 @@ final class ReferenceOrder {
     int price;
     int openQuantity;
     int filledQuantity;
+    TimeInForce timeInForce = TimeInForce.DAY;
 
     // Set while the order rests.
     @Nullable
@@ -35,6 +37,11 @@ final class ReferenceOrder {
         this.orderId = firstOrderId;
         this.price = price;
         this.openQuantity = quantity;
+    }
+
+    /** Returns whether the order is in a level while it rests. */
+    boolean isDisplayed() {
+        return timeInForce == TimeInForce.DAY && price != 0;
     }
 
     /** Returns whether this order may trade at {@code tradePrice}. A market order has price 0. */

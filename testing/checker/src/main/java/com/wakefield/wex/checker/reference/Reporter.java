@@ -15,6 +15,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Builds a partition's reports, and holds what its books share: the rules, the sessions and the counters. */
 final class Reporter {
@@ -23,6 +24,10 @@ final class Reporter {
 
     /** The length of the current request's longest pass over a book. */
     int sweepDepth;
+
+    /** The book whose auction has been sequenced, but not wholly reported. */
+    @Nullable
+    ReferenceBook auctionBook;
 
     private final ReportListener listener;
     private final Int2ObjectHashMap<ReferenceSession> sessions = new Int2ObjectHashMap<>();

@@ -130,7 +130,10 @@ final class ReportParser {
             encoder.quantity(fields.getDecimal(FIX44Tags.LastQty, 0))
                     .price(fields.getPrice(FIX44Tags.LastPx))
                     .matchId(getOptionalNumber(fields, FIX44Tags.SecondaryExecID))
-                    .liquidity(Liquidity.get((short) getOptionalNumber(fields, FIX44Tags.LastLiquidityInd)));
+                    .liquidity(
+                            fields.hasField(FIX44Tags.TradingSessionSubID)
+                                    ? Liquidity.AUCTION
+                                    : Liquidity.get((short) getOptionalNumber(fields, FIX44Tags.LastLiquidityInd)));
         } else {
             if (report.reportType() == ReportType.REPLACED
                     && report.leavesQuantity() == 0

@@ -2,9 +2,12 @@ package com.wakefield.wex.benchmarks.matcher;
 
 import com.sun.management.ThreadMXBean;
 import com.wakefield.wex.matching.MatchingEngine;
+import com.wakefield.wex.matching.OrderBook;
+import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.auction.AuctionInputs;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
@@ -15,6 +18,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntUnaryOperator;
 import org.HdrHistogram.Histogram;
+import org.agrona.DirectBuffer;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -50,8 +54,8 @@ public final class ExtremeCases implements Runnable {
         rows.clear();
         runCases();
         System.out.printf(
-                "%-38s %9s %8s %9s %9s %7s %11s %12s%n",
-                "case", "inputs", "p50 us", "p99.99 us", "max us", ">200 us", "heap alloc", "bytes/order");
+                "%-38s %9s %8s %9s %9s %7s %11s %12s %9s%n",
+                "case", "inputs", "p50 us", "p99.99 us", "max us", ">200 us", "heap alloc", "bytes/order", "total ms");
         rows.forEach(System.out::println);
     }
 
@@ -76,6 +80,17 @@ public final class ExtremeCases implements Runnable {
         }
         measureSweeps("sweep of 5,000 levels", TimeInForce.IOC);
         measureSweeps("fill-or-kill sweep of 5,000 levels", TimeInForce.FOK);
+        measureOpening("opening of 4,000 books, 2M orders", 4_000, 40);
+        measureOpening("opening of one book, 2M orders", 1, 40);
+        measureOpening("opening of one book, 2M levels", 1, TICK_COUNT / 20);
+    }
+
+    /** Each buy is priced above every sell, so all orders trade. */
+    private void measureOpening(String name, int symbolCount, int tickCount) {
+        try (Market market = new Market(symbolCount, 600)) {
+            market.collectOrders(2 * ORDER_COUNT, tickCount);
+            market.measureInputs(name, market::runOpeningAuctions);
+        }
     }
 
     private void measureSweeps(String name, TimeInForce timeInForce) {
@@ -126,7 +141,7 @@ public final class ExtremeCases implements Runnable {
             long liveBytes = engine.getNativeMemoryBytes() + measureLiveHeapBytes() - initialHeapBytes;
             int orderCount = engine.getRestingOrderCount();
             rows.add(String.format(
-                    "%-38s %9d %8.2f %9.1f %9.1f %7d %11d %12s",
+                    "%-38s %9d %8.2f %9.1f %9.1f %7d %11d %12s %9.0f",
                     name,
                     durationsNs.getTotalCount(),
                     durationsNs.getValueAtPercentile(50) / 1e3,
@@ -134,7 +149,8 @@ public final class ExtremeCases implements Runnable {
                     durationsNs.getMaxValue() / 1e3,
                     durationsNs.getCountBetweenValues(STALL_NS, durationsNs.getHighestTrackableValue()),
                     allocatedBytes,
-                    orderCount == 0 || reservesCapacity ? "-" : Long.toString(liveBytes / orderCount)));
+                    orderCount == 0 || reservesCapacity ? "-" : Long.toString(liveBytes / orderCount),
+                    durationsNs.getMean() * durationsNs.getTotalCount() / 1e6));
         }
 
         void enterOrders(int count, long orderIdStride, IntUnaryOperator ticks) {
@@ -149,6 +165,35 @@ public final class ExtremeCases implements Runnable {
                         .quantity(1)
                         .price(Prices.UNITS_PER_DOLLAR + ticks.applyAsInt(index) * Prices.UNITS_PER_CENT);
                 source.sendRequest();
+            }
+        }
+
+        void collectOrders(int count, int tickCount) {
+            source.sendInput(AuctionInputs.encodePreOpen());
+            int middleTick = TICK_COUNT / 2;
+            for (OrderBook book : engine.getBooks()) {
+                source.sendInput(
+                        ControlInputs.encodeReferencePrice(book.getSymbol(), middleTick * Prices.UNITS_PER_CENT));
+            }
+            for (int index = 0; index < count; index++) {
+                boolean isBuy = random.nextBoolean();
+                source.beginRequest(
+                                1 + random.nextInt(sessionCount),
+                                Action.ENTER,
+                                1L + random.nextInt(engine.getBooks().size()))
+                        .orderId(++orderId)
+                        .side(isBuy ? Side.BUY : Side.SELL)
+                        .quantity(100)
+                        .price((middleTick + (isBuy ? 1 : -1) * random.nextInt(tickCount)) * Prices.UNITS_PER_CENT);
+                source.sendRequest();
+            }
+        }
+
+        void runOpeningAuctions() {
+            source.sendInput(ControlInputs.encodeMarketHours(true));
+            DirectBuffer step = AuctionInputs.encodeStep();
+            while (engine.needsAuctionStep()) {
+                source.sendInput(step);
             }
         }
 

@@ -15,12 +15,14 @@ import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.StartDayInputEncoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputEncoder;
 import com.wakefield.wex.protocol.codec.TimeInForce;
+import org.agrona.DirectBuffer;
 
 /** Encodes journal inputs for a handler. Symbols and sessions are numbered from 1. Requests allocate nothing. */
 final class InputSource {
     private final OrderInputEncoder orderInput = new OrderInputEncoder();
     private final Frame orderFrame = new Frame().wrap(Frame.allocate(orderInput), 0);
     private final Frame continueFrame = new Frame().wrap(Frame.allocate(new ContinueInputEncoder()), 0);
+    private final Frame controlFrame = new Frame();
     private final InputHandler handler;
 
     InputSource(InputHandler handler) {
@@ -72,6 +74,10 @@ final class InputSource {
 
     void sendRequest() {
         handler.onInput(0, orderFrame);
+    }
+
+    void sendInput(DirectBuffer input) {
+        handler.onInput(0, controlFrame.wrap(input, 0));
     }
 
     void sendContinue() {

@@ -1,0 +1,67 @@
+package com.wakefield.wex.cli.admin.export;
+
+import com.wakefield.wex.config.CsvWriter;
+import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
+import com.wakefield.wex.protocol.Symbols;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** prices.csv: the official open, high, low and close of each symbol, from its trades in their order. */
+public final class OfficialPrices {
+    private static final List<String> COLUMN_NAMES =
+            List.of("symbol", "open", "high", "low", "close", "volume", "trade_count");
+
+    private final Long2ObjectHashMap<Summary> summariesBySymbol = new Long2ObjectHashMap<>();
+
+    private static final class Summary {
+        int open;
+        int high;
+        int low;
+        int close;
+        long volume;
+        long tradeCount;
+    }
+
+    /** An opening auction has a day's first trades and a closing auction its last, so neither is a special case. */
+    public void addTrade(long symbol, int price, int quantity) {
+        Summary summary = summariesBySymbol.computeIfAbsent(symbol, unused -> new Summary());
+        boolean isFirst = summary.tradeCount++ == 0;
+        summary.open = isFirst ? price : summary.open;
+        summary.high = Math.max(summary.high, price);
+        summary.low = isFirst ? price : Math.min(summary.low, price);
+        summary.close = price;
+        summary.volume += quantity;
+    }
+
+    /** Adds the symbols of another partition. */
+    public synchronized void addAll(OfficialPrices other) {
+        summariesBySymbol.putAll(other.summariesBySymbol);
+    }
+
+    /**
+     * Writes a row for each of {@code symbols} that is listed or has traded. Without a trade, the close is the
+     * reference price.
+     */
+    public void writeFile(Path file, List<SymbolStatus> symbols) {
+        List<SymbolStatus> sortedSymbols = symbols.stream()
+                .filter(status -> !status.delisted() || status.tradeCount() > 0)
+                .sorted(Comparator.comparing(status -> Symbols.decode(status.symbol())))
+                .toList();
+        try (CsvWriter csv = new CsvWriter(file, COLUMN_NAMES)) {
+            for (SymbolStatus status : sortedSymbols) {
+                Summary summary = summariesBySymbol.getOrDefault(status.symbol(), new Summary());
+                csv.addSymbol(status.symbol());
+                csv.addOptionalPrice(summary.open);
+                csv.addOptionalPrice(summary.high);
+                csv.addOptionalPrice(summary.low);
+                csv.addOptionalPrice(summary.tradeCount == 0 ? status.referencePrice() : summary.close);
+                csv.addNumber(summary.volume);
+                csv.addNumber(summary.tradeCount);
+                csv.endRow();
+            }
+            csv.commit();
+        }
+    }
+}

@@ -1,0 +1,178 @@
+package com.wakefield.wex.matching.auction;
+
+import static com.wakefield.wex.matching.book.BookSide.NO_KEY;
+import static com.wakefield.wex.matching.book.RecordPool.NULL;
+
+import com.wakefield.wex.matching.MarketState;
+import com.wakefield.wex.matching.OrderBook;
+import com.wakefield.wex.matching.book.Book;
+import com.wakefield.wex.matching.book.BookSide;
+import com.wakefield.wex.matching.book.Level;
+import com.wakefield.wex.matching.book.Order;
+import com.wakefield.wex.matching.book.OrderList;
+import com.wakefield.wex.matching.book.OrderQueue;
+import com.wakefield.wex.protocol.auction.AuctionType;
+import com.wakefield.wex.protocol.codec.Side;
+
+/**
+ * The buys or the sells of one auction: a merge of the {@link OrderQueue}s that take part, with a cursor over their
+ * levels.
+ *
+ * <p>A level's <em>rank</em> is its price, negated for buys, so that the lowest rank trades first on either side.
+ */
+final class AuctionSide {
+    /** The rank of market orders. */
+    static final int MARKET_RANK = -Integer.MAX_VALUE;
+
+    /** The cursor's rank after the last level. */
+    static final int END_RANK = Integer.MAX_VALUE;
+
+    private static final OrderQueue[] OPENING_QUEUES = {
+        OrderQueue.DISPLAYED, OrderQueue.OPEN_LIMIT, OrderQueue.DAY_MARKET, OrderQueue.OPEN_MARKET
+    };
+    private static final OrderQueue[] CLOSING_QUEUES = {
+        OrderQueue.DISPLAYED, OrderQueue.CLOSE_LIMIT, OrderQueue.DAY_MARKET, OrderQueue.CLOSE_MARKET
+    };
+
+    // Indexes in those arrays.
+    private static final int DISPLAYED_INDEX = 0;
+    private static final int LIMIT_INDEX = 1;
+
+    /** The rank of the cursor's level. */
+    int rank;
+
+    /** The shares of the cursor's level that {@link #takeShares} has left. */
+    long quantity;
+
+    /** The levels that the cursor has passed. */
+    long passedCount;
+
+    private final MarketState state;
+    private final Side side;
+    private final int sign;
+    private final long[] sides = new long[OPENING_QUEUES.length];
+
+    /** In each queue, the key of the first level that the cursor has not passed. */
+    private final int[] keys = new int[OPENING_QUEUES.length];
+
+    private int queueCount;
+
+    AuctionSide(MarketState state, Side side) {
+        this.state = state;
+        this.side = side;
+        this.sign = side == Side.BUY ? -1 : 1;
+    }
+
+    void selectQueues(OrderBook book, AuctionType type) {
+        OrderQueue[] queues = type == AuctionType.CLOSING ? CLOSING_QUEUES : OPENING_QUEUES;
+        queueCount = book.hasUndisplayedQueues() ? queues.length : 1;
+        for (int index = 0; index < queueCount; index++) {
+            sides[index] = Book.getSide(book.getQueueAddress(queues[index]), side.value());
+        }
+    }
+
+    /** Returns the handle of the order with the highest priority, or {@code NULL}. */
+    int findFirstOrder(boolean includesDisplayed) {
+        int firstHandle = NULL;
+        int firstRank = END_RANK;
+        for (int index = includesDisplayed ? DISPLAYED_INDEX : LIMIT_INDEX; index < queueCount; index++) {
+            int queueRank = toRank(index, BookSide.getBestKey(sides[index]));
+            if (queueRank != END_RANK && queueRank <= firstRank) {
+                int handle = state.levels.getFirstOrder(sides[index]);
+                if (queueRank < firstRank || getTime(handle) < getTime(firstHandle)) {
+                    firstHandle = handle;
+                    firstRank = queueRank;
+                }
+            }
+        }
+        return firstHandle;
+    }
+
+    void moveToFirstLevel() {
+        passedCount = 0;
+        for (int index = 0; index < queueCount; index++) {
+            keys[index] = BookSide.getBestKey(sides[index]);
+        }
+        loadLevel();
+    }
+
+    /** Takes up to all of {@link #quantity}, and moves to the next level if none is left. */
+    void takeShares(long takenQuantity) {
+        quantity -= takenQuantity;
+        if (quantity == 0) {
+            passedCount++;
+            for (int index = 0; index < queueCount; index++) {
+                if (toRank(index, keys[index]) == rank) {
+                    keys[index] = state.levels.findNextKey(sides[index], keys[index]);
+                }
+            }
+            loadLevel();
+        }
+    }
+
+    /** Moves to the next level, and returns the remaining shares of this one. */
+    long takeLevel() {
+        long takenQuantity = quantity;
+        takeShares(takenQuantity);
+        return takenQuantity;
+    }
+
+    /** Returns the rank of the first displayed level that the cursor has not passed. */
+    int getDisplayedRank() {
+        return toRank(DISPLAYED_INDEX, keys[DISPLAYED_INDEX]);
+    }
+
+    /** Returns the rank of the first displayed order that keeps shares if all those taken so far are filled. */
+    int findRemainingDisplayedRank() {
+        int key = keys[DISPLAYED_INDEX];
+        if (key != NO_KEY && toRank(DISPLAYED_INDEX, key) == rank && sumSharesBehindDisplayed() >= quantity) {
+            key = state.levels.findNextKey(sides[DISPLAYED_INDEX], key);
+        }
+        return toRank(DISPLAYED_INDEX, key);
+    }
+
+    /** Sums the orders of the cursor's level that are newer than its last displayed one, up to {@link #quantity}. */
+    private long sumSharesBehindDisplayed() {
+        if (queueCount == 1 || toRank(LIMIT_INDEX, keys[LIMIT_INDEX]) != rank) {
+            return 0;
+        }
+        long displayedTime = getTime(OrderList.getLast(getLevel(DISPLAYED_INDEX)));
+        long sum = 0;
+        int handle = OrderList.getLast(getLevel(LIMIT_INDEX));
+        while (handle != NULL && sum < quantity && getTime(handle) > displayedTime) {
+            long order = state.orders.getAddress(handle);
+            sum += Order.getOpenQuantity(order);
+            handle = OrderList.getPrevious(order, Order.LEVEL_LINKS_OFFSET);
+        }
+        return sum;
+    }
+
+    private void loadLevel() {
+        rank = END_RANK;
+        quantity = 0;
+        for (int index = 0; index < queueCount; index++) {
+            int queueRank = toRank(index, keys[index]);
+            if (queueRank != END_RANK && queueRank <= rank) {
+                quantity = Level.getQuantity(getLevel(index)) + (queueRank == rank ? quantity : 0);
+                rank = queueRank;
+            }
+        }
+    }
+
+    private long getLevel(int queueIndex) {
+        return state.levels.getLevel(sides[queueIndex], keys[queueIndex]);
+    }
+
+    private int toRank(int queueIndex, int key) {
+        if (key == NO_KEY) {
+            return END_RANK;
+        }
+        int price = BookSide.toPrice(sides[queueIndex], key);
+        return price == 0 ? MARKET_RANK : sign * price;
+    }
+
+    /** Exchange order IDs ascend with time. */
+    private long getTime(int handle) {
+        return Order.getExchangeOrderId(state.orders.getAddress(handle));
+    }
+}

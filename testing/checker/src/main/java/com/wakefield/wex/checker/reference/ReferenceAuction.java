@@ -1,0 +1,173 @@
+package com.wakefield.wex.checker.reference;
+
+import static java.util.Comparator.comparingInt;
+import static java.util.Comparator.comparingLong;
+
+import com.wakefield.wex.protocol.codec.Side;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The outcome of one auction, computed by trying every candidate price. It changes no order. */
+final class ReferenceAuction {
+    private static final Comparator<ReferenceOrder> PRIORITY = Comparator.comparing(
+                    (ReferenceOrder order) -> order.price != 0)
+            .thenComparingInt(order -> order.side == Side.BUY ? -order.price : order.price)
+            .thenComparingLong(order -> order.exchangeOrderId);
+
+    private final List<ReferenceOrder> buys;
+    private final List<ReferenceOrder> sells;
+    private final Map<ReferenceOrder, Integer> filledQuantities = new HashMap<>();
+    private final List<Trade> trades = new ArrayList<>();
+    private final Candidate result;
+    private final int reference;
+    private final long collarWidth;
+
+    record Trade(ReferenceOrder buy, ReferenceOrder sell, int quantity) {}
+
+    /** A price, with the shares bid at or above it and those offered at or below it. */
+    record Candidate(int price, long bidQuantity, long offeredQuantity) {
+        long getTradedQuantity() {
+            return Math.min(bidQuantity, offeredQuantity);
+        }
+
+        long getSurplus() {
+            return bidQuantity - offeredQuantity;
+        }
+    }
+
+    /** {@code reference} is on a tick, and the collar extends {@code collarWidth} to each side of it. */
+    ReferenceAuction(Collection<ReferenceOrder> orders, int reference, long collarWidth) {
+        this.reference = reference;
+        this.collarWidth = collarWidth;
+        buys = sortByPriority(orders, Side.BUY);
+        sells = sortByPriority(orders, Side.SELL);
+        List<Candidate> candidates = IntStream.concat(
+                        IntStream.of(reference), orders.stream().mapToInt(order -> order.price))
+                .filter(price -> price != 0 && Math.abs(price - reference) <= collarWidth)
+                .distinct()
+                .mapToObj(this::evaluatePrice)
+                .toList();
+        Candidate chosen = chooseCandidate(candidates, reference);
+        result = chosen.getTradedQuantity() == 0 ? evaluatePrice(reference) : chosen;
+        pairOrders();
+    }
+
+    /** Returns the auction's price, or the reference if no shares trade. */
+    Candidate getResult() {
+        return result;
+    }
+
+    List<Trade> getTrades() {
+        return trades;
+    }
+
+    /** Returns the orders that are not displayed and keep open shares: buys and then sells, in priority order. */
+    List<ReferenceOrder> listUnfilledWaitingOrders() {
+        return Stream.concat(buys.stream(), sells.stream())
+                .filter(order -> !order.isDisplayed() && getUnfilledQuantity(order) > 0)
+                .toList();
+    }
+
+    /**
+     * Counts the price levels that fill completely or accept a price beyond the collar; without a trade, the reference.
+     */
+    long countReadLevels() {
+        return countReadLevels(buys, reference + collarWidth + 1) + countReadLevels(sells, reference - collarWidth - 1);
+    }
+
+    private long countReadLevels(List<ReferenceOrder> orders, long outerPrice) {
+        int testedPrice = trades.isEmpty() ? reference : (int) Math.max(0, Math.min(Integer.MAX_VALUE, outerPrice));
+        return orders.stream().collect(Collectors.groupingBy(order -> order.price)).values().stream()
+                .filter(level -> level.get(0).acceptsPrice(testedPrice)
+                        || level.stream().allMatch(order -> getUnfilledQuantity(order) == 0))
+                .count();
+    }
+
+    boolean leavesBookCrossed() {
+        OptionalInt bestBid = findBestRemainingPrice(buys);
+        OptionalInt bestOffer = findBestRemainingPrice(sells);
+        return bestBid.isPresent() && bestOffer.isPresent() && bestBid.getAsInt() >= bestOffer.getAsInt();
+    }
+
+    private static Candidate chooseCandidate(List<Candidate> candidates, int reference) {
+        List<Candidate> mostTraded = keepLowest(candidates, candidate -> -candidate.getTradedQuantity());
+        List<Candidate> remaining = keepLowest(mostTraded, candidate -> Math.abs(candidate.getSurplus()));
+        if (remaining.get(0).getSurplus() != 0) {
+            Stream<Candidate> highestWithBuySurplus = remaining.stream()
+                    .filter(candidate -> candidate.getSurplus() > 0)
+                    .max(comparingInt(Candidate::price))
+                    .stream();
+            Stream<Candidate> lowestWithSellSurplus = remaining.stream()
+                    .filter(candidate -> candidate.getSurplus() < 0)
+                    .min(comparingInt(Candidate::price))
+                    .stream();
+            remaining =
+                    Stream.concat(highestWithBuySurplus, lowestWithSellSurplus).toList();
+        }
+        List<Candidate> nearest = keepLowest(remaining, candidate -> Math.abs(candidate.price() - reference));
+        return keepLowest(nearest, Candidate::price).get(0);
+    }
+
+    private static List<Candidate> keepLowest(List<Candidate> candidates, ToLongFunction<Candidate> measure) {
+        long lowest = measure.applyAsLong(
+                candidates.stream().min(comparingLong(measure)).orElseThrow());
+        return candidates.stream()
+                .filter(candidate -> measure.applyAsLong(candidate) == lowest)
+                .toList();
+    }
+
+    private Candidate evaluatePrice(int price) {
+        return new Candidate(price, sumQuantitiesAt(buys, price), sumQuantitiesAt(sells, price));
+    }
+
+    private static long sumQuantitiesAt(List<ReferenceOrder> orders, int price) {
+        long quantity = 0;
+        for (ReferenceOrder order : orders) {
+            quantity += order.acceptsPrice(price) ? order.openQuantity : 0;
+        }
+        return quantity;
+    }
+
+    private void pairOrders() {
+        int buyIndex = 0;
+        int sellIndex = 0;
+        for (long unpairedQuantity = result.getTradedQuantity(); unpairedQuantity > 0; ) {
+            ReferenceOrder buy = buys.get(buyIndex);
+            ReferenceOrder sell = sells.get(sellIndex);
+            int quantity = Math.min(getUnfilledQuantity(buy), getUnfilledQuantity(sell));
+            trades.add(new Trade(buy, sell, quantity));
+            filledQuantities.merge(buy, quantity, Integer::sum);
+            filledQuantities.merge(sell, quantity, Integer::sum);
+            unpairedQuantity -= quantity;
+            buyIndex += getUnfilledQuantity(buy) == 0 ? 1 : 0;
+            sellIndex += getUnfilledQuantity(sell) == 0 ? 1 : 0;
+        }
+    }
+
+    private int getUnfilledQuantity(ReferenceOrder order) {
+        return order.openQuantity - filledQuantities.getOrDefault(order, 0);
+    }
+
+    private OptionalInt findBestRemainingPrice(List<ReferenceOrder> orders) {
+        return orders.stream()
+                .filter(order -> order.isDisplayed() && getUnfilledQuantity(order) > 0)
+                .mapToInt(order -> order.price)
+                .findFirst();
+    }
+
+    private static List<ReferenceOrder> sortByPriority(Collection<ReferenceOrder> orders, Side side) {
+        return orders.stream()
+                .filter(order -> order.side == side)
+                .sorted(PRIORITY)
+                .toList();
+    }
+}

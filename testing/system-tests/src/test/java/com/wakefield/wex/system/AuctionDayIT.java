@@ -1,0 +1,149 @@
+package com.wakefield.wex.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.config.AccessProtocol;
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.transport.Endpoint;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import quickfix.ConfigError;
+import quickfix.field.ExecType;
+import quickfix.field.LastPx;
+import quickfix.field.Side;
+import quickfix.field.Symbol;
+import quickfix.field.TimeInForce;
+import quickfix.field.TradingSessionSubID;
+
+/** A day of auctions under load. The load does not know the symbols that the test lists and trades. */
+class AuctionDayIT extends SystemTestBase {
+    // QuickFIX/J keeps its sessions in a static table, so this member's CompID must differ from those of other tests.
+    private static final String MEMBER = "auction";
+
+    @Test
+    void shouldRunEveryAuctionOfADayForQuickFixAndAnItchReader() throws IOException, ConfigError {
+        createCluster("--publishers 1 --relays 1 --fix-shards 1 --sessions 6 --set reserved_orders=100000");
+        runWex("admin add-member --dir D " + MEMBER + " --accounts fix");
+        runWex("admin pre-open --dir D");
+        WexProcess load =
+                startLoad("O", "--dir D --profile steady --rate 2000 --seconds 20 --subscribers 10 --sessions 5");
+        runWex("admin list-symbol --dir D OLDCO 10");
+        ClusterConfig config = loadClusterConfig();
+        Account account = config.getAccounts(AccessProtocol.FIX).stream()
+                .filter(found -> found.member().equals(MEMBER))
+                .findAny()
+                .orElseThrow();
+        Endpoint itchEndpoint = config.getNodes(NodeKind.PUBLISHER).get(0).getEndpoint(Service.ITCH);
+        try (QuickFixMember buyer = new QuickFixMember(
+                        workingDirectory,
+                        account,
+                        config.getFixEndpoints(account),
+                        "DataDictionary=FIX44.xml",
+                        "ValidateUserDefinedFields=N");
+                ItchReader itch = new ItchReader(
+                        config.getAccounts(AccessProtocol.ITCH).get(0).credentials())) {
+            itch.logIn(itchEndpoint);
+            sendBuy(buyer, "open", 100, TimeInForce.AT_THE_OPENING);
+            enterOrder("sell 300 OLDCO 9.90");
+            waitForItchEvent(itch, itchEndpoint, "OLDCO", "imbalance O 100@99000 S200");
+            assertThat(runWex("book OLDCO --dir D"))
+                    .contains("pre-open", "opening auction  indicative price 9.90  paired 100  sell surplus 200");
+            runWex("admin open --dir D");
+
+            reopenAfterAHalt();
+            listNewIssue();
+
+            sendBuy(buyer, "close", 30, TimeInForce.AT_THE_CLOSE);
+            enterOrder("sell 30 OLDCO 9.80 --time-in-force on-close");
+            load.expectSuccess();
+            runWex("admin close --dir D");
+
+            waitForItchEvent(itch, itchEndpoint, "OLDCO", "cross C 30@98000");
+            assertThat(itch.listAuctionEvents("OLDCO"))
+                    .containsSubsequence(
+                            "state Q",
+                            "cross O 100@99000",
+                            "state T",
+                            "state H T1",
+                            "state Q T1",
+                            "cross H 50@99000",
+                            "state T");
+            assertThat(itch.listAuctionEvents("NEWCO"))
+                    .startsWith("state H IPO1", "state Q IPO1")
+                    .contains("cross H 10@210000");
+            WexProcess.waitUntil(
+                    "two fills",
+                    () -> buyer.listValues(ExecType.TRADE, LastPx.FIELD).size() == 2);
+            assertThat(buyer.listValues(ExecType.TRADE, LastPx.FIELD)).containsExactly("9.90", "9.80");
+            assertThat(buyer.listValues(ExecType.TRADE, TradingSessionSubID.FIELD))
+                    .containsOnly("AUCTION");
+            assertThat(buyer.getRejectsAndResets()).isEmpty();
+        }
+        verifyFiles(config.tradingDay());
+    }
+
+    private void reopenAfterAHalt() {
+        runWex("admin halt --dir D OLDCO --reason news-pending");
+        runWex("admin resume --dir D OLDCO --auction-in 3600");
+        enterOrder("buy 50 OLDCO market");
+        assertThat(runWex("book OLDCO --dir D")).contains("reopening", "halt reason news-pending");
+        assertThat(runWex("admin status --dir D")).contains("OLDCO");
+        killNodes(List.of(waitForPrimary()));
+        reopenAtOnce("OLDCO");
+    }
+
+    private void listNewIssue() {
+        runWex("admin list-symbol --dir D NEWCO 20 --halted");
+        startWex("order enter --dir D --session 6 buy 10 NEWCO 21").expectFailure("halted");
+        runWex("admin resume --dir D NEWCO --auction-in 3600");
+        enterOrder("buy 10 NEWCO 21.50");
+        enterOrder("sell 10 NEWCO 21");
+        reopenAtOnce("NEWCO");
+    }
+
+    /** Shortens a collection whose length has kept the test independent of this machine's speed. */
+    private void reopenAtOnce(String symbol) {
+        runWex("admin halt --dir D " + symbol);
+        runWex("admin resume --dir D " + symbol + " --auction-in 0.1");
+        WexProcess.waitUntil(
+                "the reopening", () -> runWex("book " + symbol + " --dir D").contains("trading"));
+    }
+
+    private void verifyFiles(int tradingDay) throws IOException {
+        Path directory = workingDirectory.resolve("D/days/" + tradingDay);
+        assertThat(Files.readAllLines(directory.resolve("prices.csv")))
+                .contains("OLDCO,9.90,9.90,9.80,9.80,180,3", "NEWCO,21.00,21.00,21.00,21.00,10,1");
+        assertThat(Files.readString(directory.resolve("trades.csv"))).containsPattern(",OLDCO,\\d+,9.80,30,,auction,");
+        assertThat(runWex("check O --dir D")).contains("Result: clean");
+        runWex("cluster start --dir D");
+        runWex("admin next-day --dir D "
+                + LocalDate.parse(Integer.toString(tradingDay), DateTimeFormatter.BASIC_ISO_DATE)
+                        .plusDays(1));
+        assertThat(Files.readString(workingDirectory.resolve("D/symbols.csv"))).contains("OLDCO,9.80,");
+    }
+
+    private void enterOrder(String arguments) {
+        assertThat(runWex("order enter --dir D --session 6 " + arguments)).startsWith("accepted ");
+    }
+
+    private static void sendBuy(QuickFixMember buyer, String clOrdId, int quantity, char timeInForce) {
+        buyer.addOrderFields(Map.of(Symbol.FIELD, "OLDCO", TimeInForce.FIELD, Character.toString(timeInForce)));
+        buyer.sendOrderUntilNotBusy(clOrdId, Side.BUY, quantity);
+    }
+
+    private static void waitForItchEvent(ItchReader itch, Endpoint endpoint, String symbol, String event) {
+        WexProcess.waitUntil(symbol + " " + event, () -> {
+            itch.receiveMessages(endpoint);
+            return itch.listAuctionEvents(symbol).contains(event);
+        });
+    }
+}
