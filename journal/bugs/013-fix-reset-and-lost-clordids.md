@@ -1,6 +1,6 @@
 # Bug 13: A FIX reset discards answers, and a halted shard forgets ClOrdIDs
 
-Status: open.
+Status: fixed, with the limits below.
 
 **Found by.** A review of the documented limits against the brief.
 
@@ -24,15 +24,16 @@ ended two faults of the first fix: a cancel right behind the Logon got "unknown 
 A mass cancel with a Side is no native request, so it also sends its partitions a *digest marker*: a mass cancel of the order IDs below 1, which cancels nothing. It precedes
 the session's later orders there, and is resent until it is answered. The member's report does not wait for it.
 
-The operator who restarts the shard leaves a file with the trading day, which the first primary journals. Every session then starts with lost history. Without that file,
-a loss is known only once a partition reveals it (bugs 303, 343 and 353). With it, also a session that had not logged on gets 107 for a new order with PossResend on that day.
+`wex admin recover-fix-shard` writes the new journal's first entry, which states the loss, under a new recovery number as for a partition. So no step can be omitted, the start records stay, and a node with the old journal cannot
+win an election. It replaced renaming directories, deleting those records and creating a marker file by hand. Every session then starts with lost history, so even one that had not logged on gets 107 for a new order with PossResend on that day.
+A session whose replay has an order without a digest, from before an upgrade on that day, can only cancel.
 
 A session over its memory share keeps the ClOrdIDs of requests that precede their order's replay like those of bug 86: the newest in memory, and the others in the
 output log, with the digest of the OrigClOrdID in place of the order. A held cancel stores that target, because its OrigClOrdID can leave memory while it waits.
 
 A recovery from a surviving journal was not built: that journal can lack the newest ClOrdIDs, and there may be none.
 
-**Test.** `SequenceResetTest`, `RestartedShardTest`, `HeldCancelTest`, `RestrictedSessionReplayTest` and `ForgottenOrderTest`. A released case of `FailoverTest` asserted that the earlier
+**Test.** `SequenceResetTest`, `RestartedShardTest`, `FixIT.shouldServeNobodyAfterTheLossOfAShardsDisksUntilEachRecovery`, `HeldCancelTest`, `RestrictedSessionReplayTest` and `ForgottenOrderTest`. A released case of `FailoverTest` asserted that the earlier
 ClOrdID is unknown, and now finds the order by it. `wex check` judged the order of FIX requests by their native request IDs; it now uses the
 member's own, as `FixPromisesTest` shows.
 
@@ -41,17 +42,15 @@ bytes in a partition's journal and in its stored answer. After a loss of the jou
 in all partitions, and a member's cancels wait for the replay of its day. Cancel on disconnect and the kill switch do not wait. A digest marker is one more input in each
 partition, and counts as an unanswered request while one is down.
 
-**Still open.** After such a loss, a ClOrdID is treated as new if no partition that is up has its digest. Each case has two histories that leave
+**The limits.** After such a loss, a ClOrdID is treated as new if no partition that is up has its digest. Each case has two histories that leave
 the same data on all nodes that are up, but need different answers.
 
 | The first copy | Why no shard can answer both histories correctly |
 |---|---|
-| Reached only a partition that is now down, and the ClOrdID returns in a cancel for another (`shouldNotReuseAClOrdIdThatOnlyAnUnavailablePartitionKnows`) | If the ClOrdID is new, the cancel must run without waiting for that partition. Copying each ClOrdID to all partitions first would make every order depend on all of them |
+| Reached only a partition that is now down, and the ClOrdID returns in a cancel for another (`shouldRunACancelWhoseClOrdIdOnlyAnUnavailablePartitionKnowsAndKeepThatOrder`) | If the ClOrdID is new, the cancel must run without waiting for that partition. Copying each ClOrdID to all partitions first would make every order depend on all of them |
 | Was answered by the shard alone, as with busy | Only the lost journals had it. A reply that waited for a partition could not be sent when that is down or overloaded, which is what busy reports. The repeat is the first effect |
-| Precedes an upgrade on that day | The released formats wrote the ClOrdID only to the lost journals |
 
-Without the operator's file, a repeated order for a partition that is down can get busy although its first copy took effect
-(`shouldNotAnswerBusyToARepeatWithoutTheLossMarker`). If no partition that is up has seen the session, the nodes that are up hold the same data as before its first Logon
+A shard that has lost its start records too looks new, and starts without the command. A repeated order for a partition that is down can then get busy although its first copy took effect. If no partition that is up has seen the session, the nodes that are up hold the same data as before its first Logon
 of an ordinary day, when busy is right (bug 303). If one has, it reveals the loss unless a failover has taken a login number (bug 353). Login numbers that start
 lower in each later journal would close that gap, but not the first; they were not built.
 

@@ -8,10 +8,13 @@ Status: fixed.
 
 **Cause.** The check of [bug 87](087-fix-poss-resend-previous-day.md) took the start of the new journal for the start of the day.
 
-**Fix.** For a session with lost history, the day counts as having started 24 hours before the journal. No such order can take effect: one with PossResend gets a status report or ReasonCode 107, and
-one with PossDupFlag is a duplicate or gets busy for its age.
+**Fix.** `recover-fix-shard` reads the time of a partition's first entry, and puts it into the new journal. No order of the day precedes that.
 
-**Test.** `RestartedShardTest.shouldAcceptResendsThatWereFirstSentBeforeTheRestart` and `shouldAcceptAResentCancelRightBehindTheLogonWithTheLossMarker`.
+| Rejected | Why |
+|---|---|
+| Assuming that the day began 24 hours before the restart, the first fix | A resent cancel or mass cancel of the previous day ran |
+| The time of `next-day`, in the configuration | A cluster's first day has none, nor has a day that an earlier release began |
 
-**Cost.** On such a day, a resent cancel or mass cancel from the previous day runs if it is less than 24 hours older than the restart. Without the operator's marker file,
-the Reject remains until a partition has revealed the loss ([bug 13](013-fix-reset-and-lost-clordids.md)).
+**Test.** `RestartedShardTest.shouldAcceptResendsThatWereFirstSentBeforeTheRestart`, `shouldAcceptAResentCancelRightBehindTheLogon` and `shouldRejectAResentCancelOfThePreviousDay`.
+
+**Cost.** The command needs a running partition. A shard that has lost its start records too starts without it, and rejects resends from before that start.

@@ -16,7 +16,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [10](010-orders-in-a-stall.md) | open | Orders are accepted late when both backups stall |
 | [11](011-fix-mass-cancel-side.md) | fixed | A FIX mass cancel with a Side is refused |
 | [12](012-mass-cancel-after-many-logins.md) | fixed | A mass cancel that is retried after more than 63 logins leaves orders open |
-| [13](013-fix-reset-and-lost-clordids.md) | open | A FIX reset discards answers, and a halted shard forgets ClOrdIDs |
+| [13](013-fix-reset-and-lost-clordids.md) | fixed, with limits for ClOrdIDs that no running node has | A FIX reset discards answers, and a halted shard forgets ClOrdIDs |
 | [14](014-refused-id-on-new-connection.md) | fixed | An ID that a gateway refused is accepted on a new connection |
 | [15](015-false-figures-of-the-tools.md) | fixed | `wex check` and `summary.json` report delays that did not occur |
 | [16](016-fix-cancel-on-disconnect-late.md) | a limit | Cancel on disconnect is late while a FIX shard is down |
@@ -322,6 +322,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [392](392-login-copy-dated-late.md) | fixed | Over a slow link, an earlier login's copy is dated too late and replaces the last login |
 | [393](393-restore-reuses-a-match-id.md) | fixed | A restored cluster directory gives a lost fill's match ID to another trade |
 | [394](394-resume-with-a-foreign-sequence.md) | fixed | A subscriber that resumes with the previous day's sequences gets no books |
+| [395](395-two-lost-fix-gateways.md) | fixed | Two lost FIX gateways cannot be replaced one by one |
 | [396](396-grown-value-file-reads-as-zeros.md) | fixed | A value file that grows can read as zeros after a power loss |
 | [397](397-resend-trades-late.md) | fixed | The library's resend of an order trades late |
 | [398](398-busy-precedes-its-mark.md) | fixed | A gateway dies between a BUSY and its mark |

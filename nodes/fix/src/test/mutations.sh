@@ -46,3 +46,11 @@ test=fix.state.RecoveryNoticeTest#shouldCancelEachFillOnceInRepeatedRecoveriesAn
 test=fix.RoutingTest#shouldDeliverEachReportToItsFirmAfterAFailoverAndInAResend \
   define_mutation forget-the-fix-routes-at-a-failover ActiveSession \
   'state.listRoutes()' 'List.of()'
+
+# Lost journals
+test=fix.RestartedShardTest#shouldLetASessionOnlyCancelIfItsClOrdIdsCannotBeRecovered \
+  define_mutation trade-without-the-lost-clordids RequestProcessor \
+  'return session.hasUnrecoverableClOrdIds' 'return false'
+test=fix.RestartedShardTest#shouldAcceptAResentCancelRightBehindTheLogon \
+  define_mutation start-the-day-at-a-shard-recovery FixState \
+  'input.dayStartNs() == 0' 'true'

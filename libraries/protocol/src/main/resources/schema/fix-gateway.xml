@@ -38,6 +38,7 @@
     <field name="shardCount" id="7" type="uint16"/>
     <field name="followsLostJournal" id="8" type="BooleanType" sinceVersion="3"
       description="The operator has stated that the shard had another journal on this day."/>
+    <field name="dayStartNs" id="9" type="OptionalInt64" sinceVersion="4" description="If not this entry's timestamp."/>
   </sbe:message>
 
   <sbe:message name="FixAccountInput" id="201" description="Creates a session. No effect if it exists.">

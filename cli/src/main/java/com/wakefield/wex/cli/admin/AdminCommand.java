@@ -5,6 +5,7 @@ import com.wakefield.wex.cli.maintenance.AddNodeCommand;
 import com.wakefield.wex.cli.maintenance.DrainCommand;
 import com.wakefield.wex.cli.maintenance.HandoverCommand;
 import com.wakefield.wex.cli.maintenance.InitArchiveCommand;
+import com.wakefield.wex.cli.maintenance.RecoverFixShardCommand;
 import com.wakefield.wex.cli.maintenance.RecoverPartitionCommand;
 import com.wakefield.wex.cli.maintenance.ReplaceCommand;
 import com.wakefield.wex.cli.maintenance.RestartCommand;
@@ -47,6 +48,7 @@ import picocli.CommandLine.Command;
             ReplaceCommand.class,
             InitArchiveCommand.class,
             RecoverPartitionCommand.class,
+            RecoverFixShardCommand.class,
             BackupCommand.class,
             CommandLine.HelpCommand.class,
         })

@@ -2,6 +2,7 @@ package com.wakefield.wex.cli.admin;
 
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
@@ -20,9 +21,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
+import org.agrona.collections.MutableLong;
 
 /** Streams a partition's saved journal from its replicas, over the link that publishers use. */
-final class RemoteJournal implements ConnectionHandler {
+public final class RemoteJournal implements ConnectionHandler {
     private final long endPosition;
     private final Consumer<LogRecord> entryHandler;
     private final SavedEntriesDecoder decoder = new SavedEntriesDecoder();
@@ -60,6 +62,20 @@ final class RemoteJournal implements ConnectionHandler {
         throw new IllegalStateException(
                 "cannot read the journal of partition " + replica.partition() + " past position " + journal.position
                         + " (" + failures + "); check that their archives are mounted, and repeat the command");
+    }
+
+    /** Returns the timestamp of the day's first entry in the first partition that serves it. */
+    public static long readDayStartNs(ClusterConfig config, Duration idleTimeout) {
+        MutableLong timestampNs = new MutableLong();
+        RemoteJournal journal = new RemoteJournal(1, first -> timestampNs.set(first.getTimestampNs()));
+        for (NodeConfig replica : config.getNodes(NodeKind.REPLICA)) {
+            journal.readFrom(replica, config.clusterSecret(), idleTimeout);
+            if (journal.position > 0) {
+                return timestampNs.get();
+            }
+        }
+        throw new IllegalStateException("no partition serves the start of the trading day (" + journal.failure
+                + "); start or recover the partitions first");
     }
 
     private void readFrom(NodeConfig replica, String secret, Duration idleTimeout) {

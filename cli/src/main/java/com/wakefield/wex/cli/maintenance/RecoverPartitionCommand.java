@@ -8,18 +8,14 @@ import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.launcher.DetachedNodes;
 import com.wakefield.wex.protocol.ControlInputs;
-import com.wakefield.wex.replication.log.DataIdentity;
-import com.wakefield.wex.server.PidFile;
 import com.wakefield.wex.transport.Node.Role;
+import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -74,7 +70,8 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
         }
         client.requireLocalDay();
         List<NodeConfig> primaries = new NodeControl(client).findNodes(replicas, state -> state.role() == Role.PRIMARY);
-        ReplicaDirectories directories = findLocalDirectories(replicas);
+        ReplicaDirectories directories = ReplicaDirectories.findLocal(
+                openLocalDirectory(), dataRoot, replicas, ClusterConfig.formatPartitionName(partition));
         RecoveryPlan plan = confirmation == null
                 ? null
                 : RecoveryPlan.parse(confirmation, directories.identity().day().tradingDay());
@@ -101,23 +98,6 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
                 .toList();
     }
 
-    private ReplicaDirectories findLocalDirectories(List<NodeConfig> replicas) {
-        Path root = dataRoot == null ? openLocalDirectory().getDataRoot() : dataRoot;
-        boolean isSingleHost =
-                replicas.stream().map(NodeConfig::host).distinct().count() == 1;
-        List<NodeConfig> localReplicas = replicas.stream()
-                .filter(replica -> isSingleHost || Files.isDirectory(root.resolve(replica.name())))
-                .toList();
-        if (localReplicas.isEmpty()) {
-            throw new IllegalArgumentException(root + " has no data directory of " + NodeConfig.formatNames(replicas)
-                    + "; run the command on their hosts, with the --data-root of 'wex node'");
-        }
-        return new ReplicaDirectories(
-                root,
-                localReplicas,
-                new DataIdentity(openLocalDirectory().readDay(), ClusterConfig.formatPartitionName(partition)));
-    }
-
     private RecoveryReport createReport(AdminClient client, ReplicaDirectories directories) {
         List<NodeConfig> consumers = Stream.of(NodeKind.GATEWAY, NodeKind.PUBLISHER)
                 .flatMap(kind -> findPartitionNodes(kind).stream())
@@ -129,12 +109,6 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
                 directories.readLastRecovery(openLocalDirectory()));
     }
 
-    /** The journals may have lost an earlier recovery, whose numbers members have seen. */
-    private int findUsedRecoveryNumber(ReplicaDirectories directories) {
-        int servedNumber = directories.readLastRecovery(openLocalDirectory()).number();
-        return Math.max(servedNumber, directories.findHighestRecoveryNumber());
-    }
-
     private void printReport(AdminClient client, ReplicaDirectories directories) {
         Optional<RecoveryPlan> interruptedPlan = directories.findInterruptedPlan();
         if (interruptedPlan.isPresent()) {
@@ -144,7 +118,7 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
             return;
         }
         RecoveryReport report = createReport(client, directories);
-        RecoveryPlan plan = report.proposePlan(findUsedRecoveryNumber(directories));
+        RecoveryPlan plan = report.proposePlan(directories.findUsedRecoveryNumber(openLocalDirectory()));
         // Another host may be on another day.
         String daySuffix = directories.replicas().equals(findPartitionNodes(NodeKind.REPLICA))
                 ? ""
@@ -169,17 +143,11 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
     }
 
     private void applyPlan(AdminClient client, ReplicaDirectories directories, RecoveryPlan plan) throws IOException {
-        new DetachedNodes(openLocalDirectory(), directories.replicas()).stopNodes();
-        List<PidFile> locks = new ArrayList<>();
-        try {
-            // The locks keep a supervisor from starting a replica meanwhile.
-            for (NodeConfig replica : directories.replicas()) {
-                locks.add(PidFile.acquire(openLocalDirectory().getPidFile(replica), "node name " + replica.name()));
-            }
+        try (Closeable locks = directories.stopReplicas(openLocalDirectory())) {
             long keptPosition = plan.position();
             if (!directories.findInterruptedPlan().equals(Optional.of(plan))) {
                 RecoveryReport report = createReport(client, directories);
-                report.requireMatch(plan, findUsedRecoveryNumber(directories));
+                report.requireMatch(plan, directories.findUsedRecoveryNumber(openLocalDirectory()));
                 keptPosition = report.findTail(plan)
                         .map(range -> selectKeptPosition(directories, plan, range))
                         .orElse(keptPosition);
@@ -191,8 +159,6 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
                     keptPosition,
                     ControlInputs.encodeAudit(new SecureRandom().nextLong(), client.getOperatorName(), commandText),
                     openLocalDirectory().clusterFile().archiveRoot().isPresent());
-        } finally {
-            CloseHelper.closeAll(locks);
         }
         for (NodeConfig replica : directories.replicas()) {
             printProgress("kept the old data in " + directories.getKeptDirectory(replica, plan.recoveryNumber()));

@@ -33,7 +33,7 @@ import picocli.CommandLine.Option;
         })
 public final class ReplaceCommand extends TopologyCommand {
     private static final String LOSS_EXPLANATION =
-            ": a saved entry may be in only those two journals. If both are gone, first start the third after 'wex admin recover-partition', or a FIX gateway as for a halted shard";
+            ": a saved entry may be in only those two journals. If both are gone, first start the third after 'wex admin recover-partition' or 'recover-fix-shard'";
 
     @Mixin
     private NodeSelection selection;
@@ -166,7 +166,7 @@ public final class ReplaceCommand extends TopologyCommand {
                 client.callNodes(peers, JournalState.QUERY, new Empty()).replies();
         List<NodeConfig> remainingPeers =
                 peers.stream().filter(peer -> !selected.contains(peer)).toList();
-        boolean isRecovered = hasAcceptedLoss(node, remainingPeers, states);
+        boolean isRecovered = states.values().stream().anyMatch(JournalState::recoverySource);
         for (NodeConfig peer : remainingPeers) {
             if (!states.containsKey(peer) && !isRecovered) {
                 throw new IllegalStateException("cannot replace " + node.name() + " until " + peer.name()
@@ -186,16 +186,6 @@ public final class ReplaceCommand extends TopologyCommand {
             }
             requireOtherHost(node, peer, selected);
         }
-    }
-
-    /** Returns whether an operator has given up the lost entries. A FIX shard does that by starting empty. */
-    private static boolean hasAcceptedLoss(
-            NodeConfig node, List<NodeConfig> remainingPeers, Map<NodeConfig, JournalState> states) {
-        return node.kind() == NodeKind.FIX_GATEWAY
-                ? !states.isEmpty()
-                        && states.keySet().containsAll(remainingPeers)
-                        && states.values().stream().allMatch(JournalState::empty)
-                : states.values().stream().anyMatch(JournalState::recoverySource);
     }
 
     private NodeConfig createReplacement(NodeConfig node) {

@@ -2,7 +2,10 @@ package com.wakefield.wex.cli.maintenance;
 
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.TextFiles;
+import com.wakefield.wex.fix.FixGatewayNode;
+import com.wakefield.wex.launcher.DetachedNodes;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.replication.DataDirectory;
 import com.wakefield.wex.replication.ExternalSavedEnd;
@@ -14,13 +17,16 @@ import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.replication.log.JournalCopier;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.replication.log.SegmentArchiver;
+import com.wakefield.wex.server.PidFile;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.system.FileSystemDisk;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,13 +34,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 import org.agrona.IoUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The data directories that a halted partition has on this host. A recovery deletes nothing: it moves each directory's
- * files aside, and gives the source replica a copy of its saved entries. The other two start empty and fetch that
- * journal.
+ * The data directories that a halted partition or FIX shard has on this host. A recovery deletes nothing: it moves each
+ * directory's files aside, and gives the source replica a copy of its saved entries. The other two start empty and
+ * fetch that journal.
  *
  * <p>The name of a kept directory recurs on other days. So a file in it, and one in its replacement, name the day and
  * the plan.
@@ -42,6 +50,42 @@ import org.agrona.IoUtil;
 record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity identity) {
     private static final String KEPT_MARKER_NAME = "replaced-by.txt";
     private static final String REPLACEMENT_MARKER_NAME = "recovery.txt";
+
+    /** Returns the directories of those of {@code replicas}, the set {@code setName}, that are on this host. */
+    static ReplicaDirectories findLocal(
+            ClusterDirectory cluster, @Nullable Path dataRoot, List<NodeConfig> replicas, String setName) {
+        Path root = dataRoot == null ? cluster.getDataRoot() : dataRoot;
+        boolean isSingleHost =
+                replicas.stream().map(NodeConfig::host).distinct().count() == 1;
+        List<NodeConfig> localReplicas = replicas.stream()
+                .filter(replica -> isSingleHost || Files.isDirectory(root.resolve(replica.name())))
+                .toList();
+        if (localReplicas.isEmpty()) {
+            throw new IllegalArgumentException(root + " has no data directory of " + NodeConfig.formatNames(replicas)
+                    + "; run the command on their hosts, with the --data-root of 'wex node'");
+        }
+        return new ReplicaDirectories(root, localReplicas, new DataIdentity(cluster.readDay(), setName));
+    }
+
+    /** Stops the replicas. Closing the result lets a supervisor start them again. */
+    Closeable stopReplicas(ClusterDirectory cluster) throws IOException {
+        new DetachedNodes(cluster, replicas).stopNodes();
+        List<PidFile> locks = new ArrayList<>();
+        try {
+            for (NodeConfig replica : replicas) {
+                locks.add(PidFile.acquire(cluster.getPidFile(replica), "node name " + replica.name()));
+            }
+        } catch (IOException | RuntimeException e) {
+            CloseHelper.closeAll(locks);
+            throw e;
+        }
+        return () -> CloseHelper.closeAll(locks);
+    }
+
+    /** Returns the highest recovery number that this host knows apart from its journals, which may have lost it. */
+    int findUsedRecoveryNumber(ClusterDirectory cluster) {
+        return Math.max(readLastRecovery(cluster).number(), findHighestRecoveryNumber());
+    }
 
     Map<NodeConfig, JournalSummary> readJournals() {
         Map<NodeConfig, JournalSummary> journals = new LinkedHashMap<>();
@@ -60,7 +104,7 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity
     }
 
     /** Returns the highest number of a recovery that has begun to replace a directory on this day, or 0. */
-    int findHighestRecoveryNumber() {
+    private int findHighestRecoveryNumber() {
         return replicas.stream()
                 .flatMap(this::listPlans)
                 .mapToInt(RecoveryPlan::recoveryNumber)
@@ -160,7 +204,12 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity
 
     private boolean isOwnData(Disk disk) {
         return DataDirectory.findIdentity(
-                        disk, LogSizes.DEFAULTS, identity.day().clusterId(), ReplicaNode::findJournalOrigin)
+                        disk,
+                        LogSizes.DEFAULTS,
+                        identity.day().clusterId(),
+                        replicas.get(0).kind() == NodeKind.REPLICA
+                                ? ReplicaNode::findJournalOrigin
+                                : FixGatewayNode::findJournalOrigin)
                 .orElse(identity)
                 .equals(identity);
     }

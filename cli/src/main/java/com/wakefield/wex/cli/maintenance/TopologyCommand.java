@@ -10,6 +10,8 @@ import com.wakefield.wex.config.ClusterFile;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.launcher.DetachedNodes;
 import com.wakefield.wex.server.MaintenanceOperations;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import picocli.CommandLine.Mixin;
@@ -47,7 +49,19 @@ public abstract class TopologyCommand extends AdminSubcommand {
                 names.stream().map(directory.clusterFile()::getNode).toList();
         if (nodes.stream().allMatch(NodeConfig::isOnLoopback)) {
             NodeControl control = new NodeControl(client);
-            control.startNodes(new DetachedNodes(directory, nodes), control::hasStarted, startTimeout.getTimeout());
+            // After a recovery, a set resumes only once all three run, which may take another replacement.
+            List<NodeConfig> missingPeers = new ArrayList<>(nodes.stream()
+                    .filter(node -> node.kind().isReplicated())
+                    .flatMap(node -> NodeGroup.findPeers(client.getConfig(), node).stream())
+                    .filter(peer -> !nodes.contains(peer))
+                    .toList());
+            missingPeers.removeAll(control.findNodes(missingPeers, state -> true));
+            control.startNodes(
+                    new DetachedNodes(directory, nodes),
+                    (node, state) -> control.hasStarted(node, state)
+                            || !Collections.disjoint(NodeGroup.findPeers(client.getConfig(), node), missingPeers),
+                    startTimeout.getTimeout());
+            missingPeers.forEach(peer -> printProgress("its set resumes once " + peer.name() + " runs too"));
             printProgress("started " + NodeConfig.formatNames(nodes));
         } else {
             nodes.stream()

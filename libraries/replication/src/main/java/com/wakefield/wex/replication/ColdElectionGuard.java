@@ -134,7 +134,7 @@ final class ColdElectionGuard {
                 ? Optional.of("this journal is the most advanced and ends at " + ownEnd + ", but " + damagedCount
                         + " once reached further or are emptied or restored, and position " + savedPosition
                         + " was saved; mount any missing data volume, or unless this data is from a copy of the"
-                        + " cluster, see wex admin recover-partition")
+                        + " cluster, see wex admin recover-partition or recover-fix-shard")
                 : Optional.empty();
     }
 
@@ -148,8 +148,8 @@ final class ColdElectionGuard {
     private Optional<String> findMissingRecovery() {
         return Optional.of(rollbackDetector.findMissingRecovery())
                 .filter(number -> number > 0)
-                .map(number ->
-                        "no journal has recovery " + number + "; repeat wex admin recover-partition on each host");
+                .map(number -> "no journal has recovery " + number
+                        + "; repeat wex admin recover-partition or recover-fix-shard on each host");
     }
 
     /**
@@ -177,7 +177,7 @@ final class ColdElectionGuard {
         if (peerSet.getPeers().stream().allMatch(peer -> peer.hasStatusAfter(emptyJournalsNs))) {
             throw new ReplicaStoppedException(
                     "cannot elect a primary: this trading day has begun (" + storage.getStartRecord()
-                            + "), but all three journals are empty. Mount the data directories; if they are lost, restore any backup and run wex admin recover-partition, or for a FIX shard delete that record for all three nodes");
+                            + "), but all three journals are empty. Mount the data directories; if they are lost, restore any backup and run wex admin recover-partition, or recover-fix-shard");
         }
     }
 }

@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
 final class DataRollover {
     private static final Logger LOG = LoggerFactory.getLogger(DataRollover.class);
     private static final String MARKER_NAME = "rolled-over";
-    static final String INTERRUPTION_CAUSE = "wex admin recover-partition was interrupted; repeat it";
+    static final String INTERRUPTION_CAUSE =
+            "wex admin recover-fix-shard or wex admin recover-partition was interrupted; repeat it";
     private static final Set<String> PERMANENT_NAMES =
             Set.of(DataDirectory.LOCK_FILE_NAME, MARKER_NAME, DataDirectory.FALLBACK_ROOT_NAME, "lost+found");
 

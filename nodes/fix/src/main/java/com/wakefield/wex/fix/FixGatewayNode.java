@@ -20,6 +20,7 @@ import com.wakefield.wex.fix.session.SessionServer;
 import com.wakefield.wex.fix.state.BlockLoader;
 import com.wakefield.wex.fix.state.FixState;
 import com.wakefield.wex.fix.state.MemoryReserver;
+import com.wakefield.wex.fix.state.StartDayInputs;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.JournalOrigin;
 import com.wakefield.wex.replication.Replica;
@@ -39,6 +40,7 @@ import com.wakefield.wex.transport.timing.OrderLimits;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Optional;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** One of the three nodes of a FIX gateway shard. docs/fix-gateway.md describes the design. */
@@ -60,7 +62,6 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
 
     private final EventLoop loop;
     private final FixState.Day day;
-    private final boolean followsLostJournal;
     private final @Nullable FixTls tls;
     private final Replica<FixState> replica;
     private final long maxStateBytes;
@@ -97,11 +98,7 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
         this.loop = loop;
         this.config = config;
         this.directory = new FixDirectory(config, shard);
-        this.day = new FixState.Day(
-                config.tradingDay(), shard, config.getFixShardCount(), config.getPartitionCount(), maxClOrdIdCount);
-        this.followsLostJournal = conditions
-                .recordDisk()
-                .exists("lost-" + ClusterConfig.formatFixShardName(shard) + "-" + config.tradingDay());
+        this.day = createDay(config, shard, maxClOrdIdCount);
         this.orderLimits = new OrderLimits(loop, config.settings().transitAllowanceMs());
         this.maxStateBytes = computeMaxStateBytes(config, node);
         this.tls = config.tls()
@@ -118,6 +115,11 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
         requireNonNull(FixDictionary.INSTANCE);
         loop.enablePauseDetection(() -> replica.getServingRole() != ReplicaRole.RECOVERING || port.getProxyCount() > 0);
         loop.addAgent(this::doWork);
+    }
+
+    /** Returns the first input of a journal that replaces the lost one of {@code shard}. */
+    public static DirectBuffer encodeRecoveryInput(ClusterConfig config, int shard, long hashSeed, long dayStartNs) {
+        return StartDayInputs.encodeRecovery(createDay(config, shard, MAX_CL_ORD_ID_COUNT), hashSeed, dayStartNs);
     }
 
     public static Optional<JournalOrigin> findJournalOrigin(Disk disk, LogSizes logSizes) {
@@ -177,6 +179,11 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
         sink.addGauge("fix_state_limit_bytes", "The limit of fix_state_bytes.", (double) maxStateBytes);
     }
 
+    private static FixState.Day createDay(ClusterConfig config, int shard, int maxClOrdIdCount) {
+        return new FixState.Day(
+                config.tradingDay(), shard, config.getFixShardCount(), config.getPartitionCount(), maxClOrdIdCount);
+    }
+
     private static long computeMaxStateBytes(ClusterConfig config, NodeConfig node) {
         if (config.settings().fixStateBytes() > 0) {
             return config.settings().fixStateBytes();
@@ -232,14 +239,7 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
             if (replica.getServingRole() == ReplicaRole.PRIMARY) {
                 port.closeProxies();
                 server = new SessionServer(
-                        loop,
-                        replica,
-                        directory,
-                        new SessionServer.StartingDay(day, followsLostJournal),
-                        maxStateBytes,
-                        counters,
-                        blockLoader,
-                        orderLimits);
+                        loop, replica, directory, day, maxStateBytes, counters, blockLoader, orderLimits);
             }
         }
 

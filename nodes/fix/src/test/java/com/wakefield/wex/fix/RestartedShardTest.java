@@ -1,15 +1,24 @@
 package com.wakefield.wex.fix;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import com.wakefield.wex.client.TradingSession;
+import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.fix.message.WexTags;
-import com.wakefield.wex.testsupport.ExpectedFailure;
+import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.TimeInForce;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shard that has lost its journals learns the used ClOrdIDs from the partitions' reports. */
 class RestartedShardTest extends RestartedShardTestBase {
@@ -95,6 +104,7 @@ class RestartedShardTest extends RestartedShardTestBase {
 
     @Test
     void shouldAcceptResendsThatWereFirstSentBeforeTheRestart() {
+        usesRecoveryCommand = true;
         String sendingTime = member.formatNow();
         member.enterOrder("11=A|60=" + sendingTime);
         exchange.runForMs(5_000);
@@ -113,11 +123,11 @@ class RestartedShardTest extends RestartedShardTestBase {
     }
 
     @Test
-    void shouldAcceptAResentCancelRightBehindTheLogonWithTheLossMarker() {
+    void shouldAcceptAResentCancelRightBehindTheLogon() {
         String sendingTime = member.formatNow();
         member.enterOrder("11=A");
         exchange.runForMs(5_000);
-        lossMarker = "lost-fix-shard-0-" + exchange.getConfig().tradingDay();
+        usesRecoveryCommand = true;
 
         restartShardAndSendBehindLogon("35=F|11=cancel|41=A|97=Y|122=" + sendingTime);
 
@@ -210,16 +220,57 @@ class RestartedShardTest extends RestartedShardTestBase {
     }
 
     @Test
-    @ExpectedFailure(bug = 13, message = "5002=\"101\"")
-    void shouldNotReuseAClOrdIdThatOnlyAnUnavailablePartitionKnows() {
+    void shouldRunACancelWhoseClOrdIdOnlyAnUnavailablePartitionKnowsAndKeepThatOrder() {
         member.enterOrder("11=A");
         member.enterOrder("11=Z|55=ZETA");
         getReplicaProcesses(1).forEach(SimulatedProcess::pause);
         restartShardAndReadEvents(1);
 
         member.send("35=F|11=Z|41=A");
+        member.expectMessage("150=4|11=Z|41=A|55=ACME");
 
-        member.expectMessage("35=9|5002=101");
+        getReplicaProcesses(1).forEach(SimulatedProcess::resume);
+        member.expectMessage("150=0|55=ZETA");
+        member.sendOrder("11=Z|55=ZETA");
+        member.expectMessage("150=8|5002=101|55=ZETA|39=0");
+        member.send("35=F|11=cancel Z|41=Z");
+        member.expectMessage("150=4|55=ZETA");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"35=F|11=cancel|41=A", "35=q|11=cancel|530=7"})
+    void shouldRejectAResentCancelOfThePreviousDay(String cancel) {
+        usesRecoveryCommand = true;
+        String sendingTime = TestInitiator.formatTime(exchange.getWallClockNs() - SECONDS.toNanos(60));
+        member.enterOrder("11=A");
+        restartShardAndReadEvents(1);
+
+        member.send(cancel + "|43=Y|122=" + sendingTime);
+
+        member.expectMessage("35=3|371=122");
+        member.expectSilence();
+    }
+
+    /** The earlier formats forwarded orders without the digests of their ClOrdIDs. */
+    @Test
+    void shouldLetASessionOnlyCancelIfItsClOrdIdsCannotBeRecovered() {
+        usesRecoveryCommand = true;
+        Account account = exchange.getAccount("fix-2")
+                .toNativeAccount(exchange.getConfig().clusterSecret());
+        TradingSession earlierShard = exchange.logInNatively(account.credentials(), report -> {});
+        exchange.runForMs(100);
+        earlierShard.enter(1, Symbols.encode("ACME"), Side.BUY, 100, Prices.parse("10"), TimeInForce.DAY);
+        exchange.runForMs(100);
+        earlierShard.close();
+        restartShardAndReadEvents(0);
+        TestInitiator restricted = exchange.logOn("fix-2");
+        String orderId = restricted.expectMessage("150=0").get(FIX44Tags.OrderID);
+
+        restricted.sendOrder("11=A");
+        restricted.expectMessage("150=8|5002=107");
+        restricted.send("35=F|11=cancel|41=A|37=" + orderId);
+        restricted.expectMessage("150=4|37=" + orderId);
+        member.enterOrder("11=A");
     }
 
     @Test
@@ -252,7 +303,7 @@ class RestartedShardTest extends RestartedShardTestBase {
 
     @Test
     void shouldNotAnswerBusyToARepeatBeforeAPartitionHasRevealedTheLoss() {
-        lossMarker = "lost-fix-shard-0-" + exchange.getConfig().tradingDay();
+        usesRecoveryCommand = true;
         restartShardWithoutRevealingTheLoss();
 
         member.sendOrder("11=Z|55=ZETA");
@@ -263,24 +314,6 @@ class RestartedShardTest extends RestartedShardTestBase {
 
         member.expectMessage("150=0");
         member.expectMessage("150=4|11=cancel");
-        member.enterOrder("11=A");
-    }
-
-    @Test
-    @ExpectedFailure(bug = 13, message = "5002=\"107\"")
-    void shouldNotAnswerBusyToARepeatWithoutTheLossMarker() {
-        restartShardWithoutRevealingTheLoss();
-
-        member.sendOrder("11=Z|55=ZETA");
-
-        member.expectMessage("150=8|11=Z|5002=107");
-    }
-
-    @Test
-    void shouldIgnoreTheLossMarkerOfAnotherDay() {
-        lossMarker = "lost-fix-shard-0-" + (exchange.getConfig().tradingDay() - 1);
-        restartShardWithoutRevealingTheLoss();
-
         member.enterOrder("11=A");
     }
 

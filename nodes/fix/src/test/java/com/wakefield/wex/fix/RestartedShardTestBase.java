@@ -12,8 +12,10 @@ abstract class RestartedShardTestBase {
     final TestExchange exchange = new TestExchange();
     final TestInitiator member = exchange.logOn("fix-1");
 
-    /** The name of a file that a restart leaves beside the start records, if any. */
-    String lossMarker = "";
+    private final long dayStartNs = exchange.getWallClockNs();
+
+    /** Whether the operator recovers the shard. Otherwise it has lost its start records too, and looks new. */
+    boolean usesRecoveryCommand;
 
     @AfterEach
     void closeExchange() {
@@ -61,10 +63,14 @@ abstract class RestartedShardTestBase {
     }
 
     private void restartShard() {
-        exchange.restartFixShardWithEmptyDisks(disk -> {
-            if (!lossMarker.isEmpty()) {
-                disk.open(lossMarker).close();
-            }
-        });
+        if (usesRecoveryCommand) {
+            exchange.recoverReplicaSet(
+                    exchange.getConfig().getFixGateways(0),
+                    0,
+                    FixGatewayNode.encodeRecoveryInput(exchange.getConfig(), 0, 1, dayStartNs));
+            exchange.waitUntilReady();
+        } else {
+            exchange.restartFixShardWithEmptyDisks();
+        }
     }
 }

@@ -42,7 +42,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 
@@ -141,16 +140,11 @@ final class TestExchange implements AutoCloseable {
         startNode(node);
     }
 
-    /** Follows the procedure for a halted shard. */
+    /** The shard loses its start records too, so that it looks new. */
     void restartFixShardWithEmptyDisks() {
-        restartFixShardWithEmptyDisks(disk -> {});
-    }
-
-    void restartFixShardWithEmptyDisks(Consumer<SimulatedDisk> diskInitializer) {
         for (NodeConfig node : config.getFixGateways(0)) {
             getProcess(node).crash();
             getDisk(node).wipe();
-            diskInitializer.accept(getDisk(node));
         }
         config.getFixGateways(0).forEach(this::startNode);
         waitUntilReady();

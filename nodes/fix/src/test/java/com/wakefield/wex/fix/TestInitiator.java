@@ -149,8 +149,11 @@ class TestInitiator {
     }
 
     String formatNow() {
-        return TIMESTAMP.format(
-                Instant.EPOCH.plusNanos(process.getLoop().getClock().getWallClockNs()));
+        return formatTime(process.getLoop().getClock().getWallClockNs());
+    }
+
+    static String formatTime(long wallClockNs) {
+        return TIMESTAMP.format(Instant.EPOCH.plusNanos(wallClockNs));
     }
 
     private final class InputHandler implements ByteConnection.Handler {

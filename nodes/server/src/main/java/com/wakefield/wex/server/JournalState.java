@@ -10,11 +10,11 @@ import com.wakefield.wex.replication.Replica;
  * @param lost see {@link Replica#hasLostJournal}
  * @param recoverySource see {@link Replica#isRecoverySource}
  */
-public record JournalState(boolean lost, boolean recoverySource, boolean empty) {
+public record JournalState(boolean lost, boolean recoverySource) {
     public static final Operation<Empty, JournalState> QUERY =
             new Operation<>("journal-state", Empty.class, JournalState.class);
 
     static JournalState describeReplica(Replica<?> replica) {
-        return new JournalState(replica.hasLostJournal(), replica.isRecoverySource(), replica.getEndPosition() == 0);
+        return new JournalState(replica.hasLostJournal(), replica.isRecoverySource());
     }
 }

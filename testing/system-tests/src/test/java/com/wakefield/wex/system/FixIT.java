@@ -180,6 +180,37 @@ class FixIT extends SystemTestBase {
     }
 
     @Test
+    void shouldServeNobodyAfterTheLossOfAShardsDisksUntilEachRecovery() throws ConfigError {
+        runWex(START_COMMAND + allocatePorts());
+        String clOrdId;
+        try (QuickFixMember member = logOn("fix-1")) {
+            clOrdId = sendBidAndWait(member, "earlier", ExecType.NEW);
+        }
+        startWex("admin recover-fix-shard --dir D").expectFailure("is not halted");
+
+        for (int number = 1; number <= 2; number++) {
+            findNodes(hasField("kind", "fix-gateway")).forEach(this::destroyNode);
+            startWex("cluster start --dir D --timeout 15").expectFailure("fix-gateway");
+            String proposal = runWex("admin recover-fix-shard --dir D");
+            assertThat(proposal).contains("--confirm " + number + ":");
+            String command = "admin recover-fix-shard --dir D"
+                    + proposal.substring(proposal.lastIndexOf(" --confirm ")).stripTrailing();
+            runWex(command);
+            runWex(command);
+        }
+
+        try (QuickFixMember member = logOn("fix-1", "ResetOnLogon=Y")) {
+            member.sendOrderUntilNotBusy("later", Side.BUY, 1);
+            member.sendOrder(clOrdId, Side.BUY, 1);
+            WexProcess.waitUntil("the refusal", () -> countReports(member, ExecType.REJECTED) > 0);
+            assertThat(member.listValues(ExecType.REJECTED, WexTags.REASON_CODE))
+                    .containsExactly("101");
+            assertThat(countReports(member, ExecType.NEW)).isEqualTo(2);
+        }
+        assertThat(runWex("admin audit --dir D")).contains("recover-fix-shard");
+    }
+
+    @Test
     void shouldTradeWithPhiladelphiaAtEveryEndpoint() throws IOException {
         runWex(START_COMMAND + allocatePorts());
         List<JsonNode> gateways = findNodes(hasField("kind", "fix-gateway"));

@@ -127,23 +127,28 @@ class RepeatedRecoveryIT extends SystemTestBase {
     }
 
     @Test
-    void shouldReplaceTwoFixGatewaysOfAShardOnlyAfterTheThirdHasStartedEmpty() throws IOException {
+    void shouldReplaceTwoFixGatewaysOneByOneOnlyAfterTheRecoveryOfTheThird() {
         createCluster("--fix-shards 1 " + OPTIONS);
-        String replaceCommand = "admin replace --dir D fix-gateway-0-0 fix-gateway-0-1 --new-host 127.0.0.2";
+        findNodes(hasField("name", "fix-gateway-0-0")).forEach(this::destroyNode);
+        runWex("admin replace --dir D fix-gateway-0-0 --new-host 127.0.0.2");
         findNodes(hasField("name", "fix-gateway-0-0").or(hasField("name", "fix-gateway-0-1")))
                 .forEach(this::destroyNode);
-        startWex(replaceCommand).expectFailure("cannot replace both");
+        startWex("admin replace --dir D fix-gateway-0-0 fix-gateway-0-1 --new-host 127.0.0.3")
+                .expectFailure("cannot replace both");
+        startWex("admin replace --dir D fix-gateway-0-0 --new-host 127.0.0.3").expectFailure("recover-fix-shard");
 
-        findNodes(hasField("name", "fix-gateway-0-2")).forEach(this::destroyNode);
-        for (int index = 0; index < 3; index++) {
-            Files.delete(workingDirectory.resolve("D/started/fix-shard-0." + index));
-        }
+        String proposal = runWex("admin recover-fix-shard --dir D");
+        runWex("admin recover-fix-shard --dir D"
+                + proposal.substring(proposal.lastIndexOf(" --confirm ")).stripTrailing());
         WexProcess third = startWex("node --dir D --name fix-gateway-0-2");
         // A node shows as recovering before it has opened its journal.
         third.waitWhileRunning(() -> third.readErrors().contains("loaded the state"));
         waitForNodes(1, hasField("name", "fix-gateway-0-2").and(hasField("role", "recovering")));
 
-        runWex(replaceCommand);
+        runWex("admin replace --dir D fix-gateway-0-0 --new-host 127.0.0.3");
+        runWex("admin replace --dir D fix-gateway-0-1 --new-host 127.0.0.4");
+
+        waitForNodes(3, hasField("kind", "fix-gateway").and(hasField("ready", true)));
     }
 
     @Test

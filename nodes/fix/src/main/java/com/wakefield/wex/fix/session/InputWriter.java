@@ -20,7 +20,6 @@ import com.wakefield.wex.protocol.codec.FixRestrictInputEncoder;
 import com.wakefield.wex.protocol.codec.FixRouteInputEncoder;
 import com.wakefield.wex.protocol.codec.FixSegmentsInputEncoder;
 import com.wakefield.wex.protocol.codec.FixSessionInputEncoder;
-import com.wakefield.wex.protocol.codec.FixStartDayInputEncoder;
 import com.wakefield.wex.protocol.codec.FixUpgradeInputEncoder;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.ReportType;
@@ -93,19 +92,6 @@ final class InputWriter {
             replayBytes = 0;
             replayPausePosition = replica.getEndPosition();
         }
-    }
-
-    void appendStartDay(FixState.Day day, long hashSeed, boolean followsLostJournal) {
-        startInput(new FixStartDayInputEncoder(), null)
-                .hashSeed(hashSeed)
-                .followsLostJournal(Booleans.encode(followsLostJournal))
-                .tradingDay(day.tradingDay())
-                .maxClOrdIdCount(day.maxClOrdIdCount())
-                .formatVersion(FixFormat.CURRENT.getVersion())
-                .partitionCount(day.partitionCount())
-                .shard(day.shard())
-                .shardCount(day.shardCount());
-        appendInput(buffer);
     }
 
     void appendUpgrade() {

@@ -329,7 +329,7 @@ final class SessionProtocol {
 
     private void journalRequest(Fields fields, long msgSeqNum, int refusedTag) {
         if (fields.isSet(FIX44Tags.PossDupFlag) || fields.isSet(FIX44Tags.PossResend)) {
-            Headers.checkResendAge(fields, server.getDayAgeNs(account));
+            Headers.checkResendAge(fields, server.getDayAgeNs());
             arrivalNs -= Headers.getResendAgeNs(fields, gapTimeMs);
         }
         batchIndex = transport.getSocketArrivalNs() == batchArrivalNs ? batchIndex + 1 : 0;

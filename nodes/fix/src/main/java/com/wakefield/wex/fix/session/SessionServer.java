@@ -1,7 +1,6 @@
 package com.wakefield.wex.fix.session;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.wakefield.wex.admin.DeliveryOperations.Backlog;
@@ -15,6 +14,7 @@ import com.wakefield.wex.fix.state.BlockLoader;
 import com.wakefield.wex.fix.state.FixFormat;
 import com.wakefield.wex.fix.state.FixState;
 import com.wakefield.wex.fix.state.SessionState;
+import com.wakefield.wex.fix.state.StartDayInputs;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.attribute.Attributes;
@@ -44,14 +44,10 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     private static final String NO_DESCRIPTOR_TEXT =
             "the open file limit (ulimit -n) allows no further link to an order gateway";
 
-    /** The start of the day is lost with a journal. No resent order of such a session is forwarded. */
-    private static final long LOST_JOURNAL_DURATION_NS = DAYS.toNanos(1);
-
     private final EventLoop loop;
     private final Replica<FixState> replica;
     private final FixState state;
     private final long startNs;
-    private final boolean followsLostJournal;
     private final InputWriter inputs;
     private final ShardLimits limits;
 
@@ -72,26 +68,20 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     private final MessageReader reader = new MessageReader();
     private FixDirectory directory;
 
-    /** What the first input of an empty journal says. */
-    public record StartingDay(FixState.Day day, boolean followsLostJournal) {}
-
     /** Call this on becoming the serving primary, when every entry is applied. Starts the day if it is new. */
     public SessionServer(
             EventLoop loop,
             Replica<FixState> replica,
             FixDirectory directory,
-            StartingDay startingDay,
+            FixState.Day day,
             long maxStateBytes,
             FixCounters counters,
             BlockLoader blockLoader,
             OrderLimits orderLimits) {
-        FixState.Day day = startingDay.day();
         this.loop = loop;
         this.replica = replica;
         this.state = replica.getStateMachine();
         this.startNs = loop.getNowNs();
-        this.followsLostJournal =
-                state.getDay().tradingDay() == 0 ? startingDay.followsLostJournal() : state.followsLostJournal();
         this.inputs = new InputWriter(replica);
         this.limits = new ShardLimits(state, maxStateBytes);
         this.admission = new AdmissionControl(loop, replica, orderLimits);
@@ -103,7 +93,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
         this.formatter = new MessageFormatter(loop.getClock());
         state.setListener(this);
         if (state.getDay().tradingDay() == 0) {
-            inputs.appendStartDay(day, loop.getRandom().nextLong(), startingDay.followsLostJournal());
+            inputs.appendInput(StartDayInputs.encodeNewDay(day, loop.getRandom().nextLong()));
         } else if (state.getFormat() != FixFormat.CURRENT) {
             inputs.appendUpgrade();
         }
@@ -268,11 +258,8 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     }
 
     /** Returns the age of the trading day. A step of the wall clock cannot make it less than this server's. */
-    long getDayAgeNs(Account account) {
-        SessionState session = state.findSession(account.session());
-        boolean hasLostHistory = session == null ? followsLostJournal : session.hasLostHistory();
-        return Math.max(loop.getClock().getWallClockNs() - state.getDayStartNs(), loop.getNowNs() - startNs)
-                + (hasLostHistory ? LOST_JOURNAL_DURATION_NS : 0);
+    long getDayAgeNs() {
+        return Math.max(loop.getClock().getWallClockNs() - state.getDayStartNs(), loop.getNowNs() - startNs);
     }
 
     EventLoop getLoop() {

@@ -118,13 +118,9 @@ public final class FixState implements StateMachine {
         return day;
     }
 
-    /** Returns the wall clock time at which this shard started its trading day. */
+    /** Returns the wall clock time at which the trading day started. */
     public long getDayStartNs() {
         return dayStartNs;
-    }
-
-    public boolean followsLostJournal() {
-        return followsLostJournal;
     }
 
     /** Returns the rules by which the next input is applied. */
@@ -438,7 +434,7 @@ public final class FixState implements StateMachine {
         format = getJournalFormat(input.formatVersion());
         day = new Day(
                 input.tradingDay(), input.shard(), input.shardCount(), input.partitionCount(), input.maxClOrdIdCount());
-        dayStartNs = timestampNs;
+        dayStartNs = input.dayStartNs() == 0 ? timestampNs : input.dayStartNs();
         hashSeed = input.hashSeed();
         followsLostJournal = Booleans.decode(input.followsLostJournal());
     }

@@ -187,6 +187,8 @@ final class ReportProcessor {
         }
         if (precedesJournal) {
             session.hasLostHistory = true;
+            session.hasUnrecoverableClOrdIds |= !UsedClOrdIds.isDigest(report.requestId())
+                    && !state.getFormat().isBefore(FixFormat.V5);
             requests.getSideCancels()
                     .onReplayedOrder(session, report.partition(), report.firstOrderId(), report.symbol(), side);
         }

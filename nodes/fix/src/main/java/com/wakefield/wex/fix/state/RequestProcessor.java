@@ -210,7 +210,7 @@ final class RequestProcessor {
     }
 
     private boolean lacksEarlierOrders(SessionState session) {
-        return session.hasLostHistory && !session.hasReplayedDay && !isBeforeV4();
+        return session.hasUnrecoverableClOrdIds || (session.hasLostHistory && !session.hasReplayedDay && !isBeforeV4());
     }
 
     /** An order needs all earlier ClOrdIDs of its partition, and must not overtake a part of a mass cancel. */

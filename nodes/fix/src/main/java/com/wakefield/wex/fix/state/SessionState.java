@@ -57,6 +57,8 @@ public final class SessionState {
     boolean exceededMemoryShare;
     /** Whether the partitions know logins of this session that the journal lacks. */
     boolean hasLostHistory;
+    /** Whether the partitions have orders of a lost journal without the digests of their ClOrdIDs. */
+    boolean hasUnrecoverableClOrdIds;
     /** Whether a login has replayed the streams of all partitions. */
     boolean hasReplayedDay;
     /** Whether a stream has been rewound since the newest login, whose reports are therefore ignored. */
@@ -126,10 +128,6 @@ public final class SessionState {
 
     public boolean hasExceededMemoryShare() {
         return exceededMemoryShare;
-    }
-
-    public boolean hasLostHistory() {
-        return hasLostHistory;
     }
 
     public boolean hasReplayedDay() {
@@ -269,6 +267,7 @@ public final class SessionState {
         output.writeLong(memoryBytes);
         output.writeBoolean(exceededMemoryShare);
         output.writeBoolean(hasLostHistory);
+        output.writeBoolean(hasUnrecoverableClOrdIds);
         output.writeBoolean(hasReplayedDay);
         output.writeInt(replayedPartitions.cardinality());
         for (int partition : replayedPartitions.stream().toArray()) {
@@ -311,6 +310,7 @@ public final class SessionState {
         memoryBytes = input.readLong();
         exceededMemoryShare = input.readBoolean();
         hasLostHistory = input.readBoolean();
+        hasUnrecoverableClOrdIds = input.readBoolean();
         hasReplayedDay = input.readBoolean();
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             replayedPartitions.set(input.readInt());
