@@ -334,5 +334,6 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [407](407-fix-void-fills-only-in-news.md) | fixed | Void fills are announced only in News text |
 | [409](409-halt-shown-as-open.md) | fixed | After a cold start, the console shows a halted market as open |
 | [410](410-cancel-by-latest-id.md) | fixed | A cancel by an order's latest ID gets NOT_OPEN |
+| [411](411-idle-reader-delays-next-day.md) | fixed | A connected member that reads nothing delays next-day by minutes |
 | [412](412-restart-stops-a-healthy-node.md) | fixed | `wex admin restart` stops a node that cannot start again |
 | [413](413-start-waits-for-a-refused-election.md) | fixed | `cluster start` prints "recovering" until its timeout after a restore |

@@ -58,8 +58,15 @@ final class BacklogPoller {
         ABSENT
     }
 
-    /** {@code reader} is an account or a set of nodes. {@code problem} applies unless it is complete. */
-    record Delivery(String reader, State state, String problem) {}
+    /**
+     * {@code reader} is an account or a set of nodes. {@code problem} applies unless it is complete. {@code readOffset}
+     * is as in {@link Backlog}.
+     */
+    record Delivery(String reader, State state, String problem, long readOffset) {
+        Delivery(String reader, State state, String problem) {
+            this(reader, state, problem, Backlog.NO_OFFSET);
+        }
+    }
 
     BacklogPoller(AdminClient client, int nextPartitionCount) {
         this.client = client;
@@ -197,7 +204,8 @@ final class BacklogPoller {
                 State state = backlog.connected() ? State.LAGGING : State.ABSENT;
                 String problem = backlog.count() + (account.protocol().isFix() ? " unconfirmed" : " unsent")
                         + " reports, " + (backlog.connected() ? "connected" : "not connected");
-                deliveries.add(new Delivery(reader, backlog.count() == 0 ? State.COMPLETE : state, problem));
+                deliveries.add(new Delivery(
+                        reader, backlog.count() == 0 ? State.COMPLETE : state, problem, backlog.readOffset()));
             } else if (sessionsWithReports.contains(account.session())) {
                 deliveries.add(new Delivery(reader, State.ABSENT, "no node that answers knows which reports it has"));
             }

@@ -16,6 +16,7 @@ public final class ByteConnection {
     private int maxReadLength = Integer.MAX_VALUE;
     private boolean readFull;
     private boolean writeBlocked;
+    private long writtenBytes;
     private boolean closed;
 
     /** Receives the events of a connection. */
@@ -56,7 +57,7 @@ public final class ByteConnection {
     public void sendBytes(OutputBuffer bytes) {
         if (!closed && output.getPendingBytes() == 0 && bytes.getPendingBytes() > 0) {
             try {
-                bytes.writeTo(socket);
+                writeOutput(bytes);
             } catch (IOException e) {
                 close();
             }
@@ -76,6 +77,13 @@ public final class ByteConnection {
     /** Returns whether the peer's host has acknowledged all output. The connection must be open. */
     public boolean isOutputAcknowledged() {
         return output.getPendingBytes() == 0 && socket.readUnacknowledgedBytes() == 0;
+    }
+
+    /**
+     * Returns the offset in the TCP stream up to which the peer's host has acknowledged. The connection must be open.
+     */
+    public long readAcknowledgedOffset() {
+        return writtenBytes - socket.readUnacknowledgedBytes();
     }
 
     public boolean isClosed() {
@@ -109,7 +117,7 @@ public final class ByteConnection {
             return;
         }
         try {
-            output.writeTo(socket);
+            writeOutput(output);
         } catch (IOException e) {
             close();
             return;
@@ -128,6 +136,12 @@ public final class ByteConnection {
             output.release();
             handler.onClose();
         }
+    }
+
+    private void writeOutput(OutputBuffer bytes) throws IOException {
+        int pendingBytes = bytes.getPendingBytes();
+        bytes.writeTo(socket);
+        writtenBytes += pendingBytes - bytes.getPendingBytes();
     }
 
     private final class SocketHandler implements Socket.Handler {

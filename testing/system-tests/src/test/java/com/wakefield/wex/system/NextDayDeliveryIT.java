@@ -1,6 +1,7 @@
 package com.wakefield.wex.system;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -14,12 +15,16 @@ import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.TextFiles;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.HeartbeatEncoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.testsupport.Frames;
+import com.wakefield.wex.testsupport.RawConnection;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.SystemPlatform;
@@ -95,6 +100,41 @@ class NextDayDeliveryIT extends SystemTestBase {
 
             assertThat(counter.fillCount).isEqualTo(expectedCount);
             nextDay.expectSuccess();
+        }
+    }
+
+    @Test
+    void shouldNotAwaitConnectedMembersThatReadNothing() throws IOException {
+        createCluster("--fix-shards 1 --sessions 2");
+        Path undeliveredFile = getUndeliveredFile();
+        int firstDay = loadClusterConfig().tradingDay();
+        FixFillReader fixDropCopy = logOnDropCopy();
+        try (fixDropCopy;
+                EventLoop loop = new EventLoop(new SystemPlatform())) {
+            int fillCount = createFills(LARGE_FILL_COUNT);
+            runWex("admin close --dir D");
+            SessionOptions options = createOptions("drop-copy-1");
+            RawConnection dropCopy =
+                    RawConnection.connect(loop, options.gateways().get(0), options.credentials());
+            loop.runUntil(dropCopy::isOpen, 0);
+            dropCopy.setReadEnabled(false);
+            dropCopy.send(Frames.encodeLogin(firstDay, 1));
+            loop.createTimer(() -> dropCopy.send(Frames.encode(new HeartbeatEncoder(), heartbeat -> {})))
+                    .scheduleRepeating(MILLISECONDS.toNanos(200));
+
+            WexProcess nextDay = startNextDay("");
+            loop.runUntil(() -> !nextDay.getHandle().isAlive(), 0);
+
+            nextDay.expectSuccess();
+            assertThat(TextFiles.read(undeliveredFile)
+                            .lines()
+                            .filter(line -> line.endsWith("connected but not reading")))
+                    .extracting(line -> line.substring(0, line.indexOf(':')))
+                    .containsExactlyInAnyOrder("drop-copy-1", "fix-drop-copy-1");
+            assertThat(runWex("order reports --dir D/days/" + firstDay + " --session drop-copy-1")
+                            .lines())
+                    .filteredOn(line -> line.startsWith("filled "))
+                    .hasSize(fillCount);
         }
     }
 

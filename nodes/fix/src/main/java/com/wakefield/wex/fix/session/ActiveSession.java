@@ -214,7 +214,8 @@ final class ActiveSession {
         return new Backlog(
                 account.session(),
                 protocol != null,
-                missingCount + Math.max(0, endPosition - reports.getConfirmedPosition()));
+                missingCount + Math.max(0, endPosition - reports.getConfirmedPosition()),
+                protocol == null || missingCount > 0 ? Backlog.NO_OFFSET : protocol.readAcknowledgedOffset());
     }
 
     void scheduleSending() {

@@ -102,6 +102,10 @@ final class FixTransport implements ByteConnection.Handler {
         connection.setReadEnabled(enabled);
     }
 
+    long readAcknowledgedOffset() {
+        return isClosed() ? 0 : connection.readAcknowledgedOffset();
+    }
+
     boolean isClosed() {
         return connection.isClosed();
     }
