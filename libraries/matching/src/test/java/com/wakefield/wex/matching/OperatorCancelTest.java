@@ -40,6 +40,7 @@ class OperatorCancelTest extends EngineFixture {
         assertThat(sendCancel(OperatorCancel.forMember(BUYER_MEMBER_ID, Symbols.ALL)))
                 .containsExactly(
                         "CANCELED #1 100@10.00 leaves=0 OPERATOR_CANCEL", "MASS_CANCELED #0 count=1 OPERATOR_CANCEL");
+        assertThat(continueMassCancel()).as("reports for other members").isEmpty();
         assertThat(enterBuy(3, 100, "10.00")).containsExactly("ACCEPTED #3 100@10.00 leaves=100");
     }
 
