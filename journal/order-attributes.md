@@ -59,3 +59,7 @@ The host was contended, and separate JMH runs of one version ranged from 160 to 
 
 The contra member was the first suspect, and is not the cost. About 3% remains, at the limit of this method. The likely causes are the decoder that is wrapped for each report
 and the tests of the extension flag; neither was measured alone. The third row also read the header in `Request.decode` unchecked, which the code does not. The larger books gave no usable figure.
+
+Half the surge gave no figure either: the hypervisor withheld 40 to 50% of the CPUs, and both versions refused three quarters of even 100,000 messages/s. Instead, the gateway tests' simulated
+cluster ran in the same paired way: two clients, the gateways and six replicas on one thread, without system calls, with 6% of the messages causing a trade. Its ratios were 1.01, 1.01, 1.02, 1.04, 1.05 and 1.06 at about 3.2 µs
+per message, and 1.00, 1.01 and 1.02 for the earlier commit against itself. The surge's CPU time per message still has to be measured on a quiet host.
