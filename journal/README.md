@@ -51,6 +51,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [day-rollover](day-rollover.md) | Opening a day with two replicas, moving yesterday aside safely, and correcting a date |
 | [rebuild](rebuild.md) | Rebuilding a wiped replica at the peak rate |
 | [partition-recovery](partition-recovery.md) | Resuming a partition that has lost saved entries without reusing numbers |
+| [backup-and-standby](backup-and-standby.md) | One follower for backups and a second site, the consistent cut, and promotion |
 
 ## Market data
 

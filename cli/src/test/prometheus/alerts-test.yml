@@ -154,6 +154,9 @@ tests:
       - { series: 'wex_configured_nodes{group_kind="publisher", group="1"}', values: '3x20' }
       - { series: 'wex_ready{kind="publisher", partition="0"}', values: '0x20' }
       - { series: 'wex_ready{kind="publisher", partition="1"}', values: '1x20' }
+      - { series: 'wex_role{kind="publisher", partition="1", role="up"}', values: '1x20' }
+      # Like that of a standby site, this publisher is ready without being up.
+      - { series: 'wex_ready{kind="publisher", node="publisher-0-1", partition="0"}', values: '1x20' }
     alert_rule_test:
       - alertname: WexPartitionWithoutPublisher
         eval_time: 20m

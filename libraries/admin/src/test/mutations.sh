@@ -3,3 +3,6 @@
 test=admin.ConfigPollerTest#shouldLetTheLeaseEndItsDurationAfterTheStartOfTheLastAnsweredPoll \
   define_mutation start-the-credential-lease-at-the-reply ConfigPoller \
   'listener.onLease(startNs +' 'listener.onLease(loop.getNowNs() +'
+test=admin.site.SiteConfigsTest#shouldBecomeTheStandbyOfItsSuccessorDespiteALaterRevision \
+  define_mutation keep-trading-beside-a-successor SiteConfigs \
+  'other.generation() > site.generation()' 'false'

@@ -217,3 +217,6 @@ define_mutation publish-unsaved-entries FollowerServer \
 test=replication.BackupTest#shouldCopyASnapshotAndEveryCommittedEntryDurablyAndStopTheShardsFirst \
   define_mutation back-up-a-shard-ahead-of-its-partition ClusterBackup \
   'List.of(fixShards, partitions)' 'List.of(partitions, fixShards)'
+test=replication.StandbyTest#shouldSetAsideEntriesThatARecoveryOfTheActiveSiteHasVoided \
+  define_mutation keep-a-standbys-void-entries StandbyReplica \
+  'loop.execute(StandbyReplica.this::stopFollowing);' ''

@@ -134,7 +134,7 @@ groups:
       - alert: WexPartitionWithoutPublisher
         expr: >
           max by (partition) (label_replace(wex_configured_nodes{group_kind="publisher"}, "partition", "$1", "group", "(.*)"))
-          unless on (partition) wex_ready{kind="publisher"} == 1
+          unless on (partition) (wex_ready{kind="publisher"} == 1 and ignoring (role) wex_role{role="up"})
         for: 30s
         labels: { severity: critical }
         annotations:

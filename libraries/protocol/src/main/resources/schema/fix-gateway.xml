@@ -171,6 +171,9 @@
     <field name="reason" id="4" type="uint8"/>
   </sbe:message>
 
+  <sbe:message name="FixRestoreInput" id="239" sinceVersion="4"
+    description="An operator has continued a copy of the journal, which may lack committed entries."/>
+
   <!-- These two blocks cannot grow: their lengths determine the slots of the output log. An order message has attributes as its payload. -->
   <sbe:message name="FixSessionMessage" id="210" description="A sent message that concerns no order.">
     <field name="refSeqNum" id="1" type="int64" description="BeginSeqNo in a ResendRequest; NextExpectedMsgSeqNum in a Logon."/>

@@ -124,6 +124,7 @@
 
   <sbe:message name="RecoveryInput" id="43" description="Saved entries may be lost: renumbers, notifies and cancels.">
     <field name="recoveryNumber" id="1" type="uint16" description="No effect unless it is the highest so far."/>
+    <field name="keepsOpenOrders" id="2" type="BooleanType" sinceVersion="4"/>
   </sbe:message>
 
   <sbe:message name="PartitionRulesInput" id="44" description="Sets the rules and limits of the inputs that follow.">

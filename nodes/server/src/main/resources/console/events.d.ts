@@ -40,7 +40,7 @@ interface SampleEvent {
   version: number;
   name: string;
   pid: number;
-  role: "primary" | "backup" | "recovering" | "up";
+  role: "primary" | "backup" | "recovering" | "up" | "standby" | "fenced";
   ready: boolean;
   monotonic_ms: number;
   /** By metric name, then by the comma-separated label values. */

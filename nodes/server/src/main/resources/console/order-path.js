@@ -83,7 +83,9 @@ function createCard(set, { id, title, rate, busyRate, footer }) {
   const primary = set.findPrimary();
   const summary = primary
     ? `epoch ${primary.getValue("epoch")} · ${primary.getValue("journal_copies")} of 3 copies`
-    : "no primary";
+    : set.getCondition() === "standby"
+      ? "standby"
+      : "no primary";
   return createElement(
     "article",
     { id, class: `partition ${set.getCondition()}` },
@@ -126,10 +128,12 @@ function createReplica(replica, index, primary) {
   const stage = replica.config.kind === "replica" ? "match" : "replication";
   // A replica that is not ready may have lost what it had at its last heartbeat.
   const lagLabel = replica.isReady() ? "lag" : "lag ≥";
-  const detail =
+  const standbyLagSeconds = replica.getValue("standby_lag_seconds");
+  const activeDetail =
     replica === primary
       ? `${stage === "match" ? "match" : "save"} ${formatDuration(replica.getLatencyUs(stage, "p99_us"))}`
       : `${lagLabel} ${formatBytes(primary?.getValue("backup_lag_bytes", index))}`;
+  const detail = standbyLagSeconds === undefined ? activeDetail : `lag ${formatDuration(standbyLagSeconds * 1e6)}`;
   return createElement(
     "div",
     { class: `replica ${state}`, title: formatTooltip(replica) },

@@ -29,11 +29,14 @@ export class ReplicaSet {
   /**
    * Backups stay ready only briefly without a primary, so a set with a ready node and no primary is changing it.
    *
-   * @returns {"healthy" | "maintenance" | "degraded" | "starting" | "unavailable" | "unknown"}
+   * @returns {"healthy" | "maintenance" | "degraded" | "starting" | "unavailable" | "unknown" | "standby"}
    */
   getCondition() {
     if (this.nodes.some((node) => node.getState() === "unknown")) {
       return "unknown";
+    }
+    if (this.nodes.some((node) => node.sample?.role === "standby")) {
+      return "standby";
     }
     const primary = this.findPrimary();
     const copyCount = primary?.getValue("journal_copies") ?? 0;

@@ -2,10 +2,13 @@
 
 import { formatTime, getNowMs } from "./clock.js";
 import { createElement } from "./dom.js";
-import { formatQuantity } from "./format.js";
+import { formatDuration, formatQuantity } from "./format.js";
 
 /** @import { Cluster } from "./cluster.js" */
 /** @typedef {[color: string, text: string]} Badge */
+
+/** As in the alert WexStandbyLagging. */
+const MAX_STANDBY_LAG_SECONDS = 5;
 
 /**
  * @param {Cluster} cluster
@@ -15,12 +18,34 @@ export function createStatus(cluster) {
   const tradingDay = String(cluster.topology?.trading_day).replace(/(....)(..)(..)/, "$1-$2-$3");
   /** @type {Badge[]} */
   const badges = cluster.isComplete()
-    ? [describeMarket(cluster), ...describeHalts(cluster), ...describeFixShards(cluster), describeNodes(cluster)]
+    ? [...describeSite(cluster), describeNodes(cluster)]
     : [["muted", "Waiting for the nodes"]];
   return [
     createElement("span", { class: "muted" }, `Trading day ${tradingDay} · ${formatTime(getNowMs())}`),
     ...badges.map(([color, text]) => createElement("span", { class: `badge ${color}` }, text)),
   ];
+}
+
+/**
+ * @param {Cluster} cluster
+ * @returns {Badge[]}
+ */
+function describeSite(cluster) {
+  const nodes = [...cluster.nodesByName.values()];
+  if (nodes.some((node) => node.sample?.role === "fenced")) {
+    return [["red", "Fenced site: a promotion is unfinished"]];
+  }
+  if (!nodes.some((node) => node.sample?.role === "standby")) {
+    return [describeMarket(cluster), ...describeHalts(cluster), ...describeFixShards(cluster)];
+  }
+  // A promotion resumes each set from its most advanced replica.
+  const lagSeconds = Math.max(
+    ...[...cluster.partitions, ...cluster.fixShards].map((set) =>
+      Math.min(...set.nodes.map((node) => node.getValue("standby_lag_seconds") ?? Infinity)),
+    ),
+  );
+  const lag = Number.isFinite(lagSeconds) ? formatDuration(lagSeconds * 1e6) : "unknown";
+  return [[lagSeconds < MAX_STANDBY_LAG_SECONDS ? "blue" : "red", `Standby site, lag ${lag}`]];
 }
 
 /**

@@ -42,6 +42,11 @@ public final class AdminClient implements AutoCloseable {
         this.timeout = timeout;
     }
 
+    /** Returns a client of the same operator and configuration whose requests time out after {@code newTimeout}. */
+    public AdminClient copyWithTimeout(Duration newTimeout) {
+        return new AdminClient(getVersion(), operator, newTimeout);
+    }
+
     /** Returns the local cluster directory, brought up to date from the replicas. */
     public ClusterDirectory getDirectory() {
         return configClient.getVersion().directory();
@@ -83,7 +88,7 @@ public final class AdminClient implements AutoCloseable {
         configClient.finishInterruptedChange();
     }
 
-    ConfigVersion getVersion() {
+    public ConfigVersion getVersion() {
         return configClient.getVersion();
     }
 

@@ -9,6 +9,7 @@ import com.wakefield.wex.cli.maintenance.RecoverFixShardCommand;
 import com.wakefield.wex.cli.maintenance.RecoverPartitionCommand;
 import com.wakefield.wex.cli.maintenance.ReplaceCommand;
 import com.wakefield.wex.cli.maintenance.RestartCommand;
+import com.wakefield.wex.cli.site.AddStandbyCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -50,6 +51,7 @@ import picocli.CommandLine.Command;
             RecoverPartitionCommand.class,
             RecoverFixShardCommand.class,
             BackupCommand.class,
+            AddStandbyCommand.class,
             CommandLine.HelpCommand.class,
         })
 public final class AdminCommand {}

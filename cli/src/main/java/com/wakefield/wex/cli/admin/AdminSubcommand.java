@@ -7,9 +7,11 @@ import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
+import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.config.MarketCommand;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.PastDays;
+import com.wakefield.wex.config.SiteFile;
 import com.wakefield.wex.launcher.DirectoryOption;
 import com.wakefield.wex.partition.MarketOperations;
 import com.wakefield.wex.transport.Credentials;
@@ -70,6 +72,10 @@ public abstract class AdminSubcommand implements Callable<Integer> {
                 operatorOption.selectOperator(version),
                 Duration.ofSeconds(timeoutSeconds),
                 clusterDay -> acceptsDay(version.config().day(), clusterDay))) {
+            // The local copy may not know of a promotion yet.
+            if (!acceptsPassiveSite() && version.getSiteRole() != SiteFile.Role.ACTIVE) {
+                requireActiveSite(client.getVersion());
+            }
             try {
                 runCommand(client);
             } catch (RuntimeException e) {
@@ -92,6 +98,11 @@ public abstract class AdminSubcommand implements Callable<Integer> {
 
     /** Returns whether the command updates a copy of the directory that is still on an earlier day, and then runs. */
     protected boolean acceptsLaterDay() {
+        return false;
+    }
+
+    /** Returns whether the command also works on a standby or fenced site. */
+    protected boolean acceptsPassiveSite() {
         return false;
     }
 
@@ -144,6 +155,7 @@ public abstract class AdminSubcommand implements Callable<Integer> {
     /** Like {@link #changeConfig}, but also after the end of the day, when a secret must still be revocable. */
     protected final void changeConfigUnconditionally(
             AdminClient client, Consumer<ClusterDirectory> editor, MarketCommand... commands) {
+        requireActiveSite(client.getVersion());
         finishChange(client, client.getConfig(), client.publishConfig(editor), List.of(commands));
     }
 
@@ -180,6 +192,14 @@ public abstract class AdminSubcommand implements Callable<Integer> {
         new CompletableFuture<Boolean>()
                 .completeOnTimeout(true, seconds, TimeUnit.SECONDS)
                 .join();
+    }
+
+    private void requireActiveSite(ConfigVersion version) {
+        if (version.getSiteRole() != SiteFile.Role.ACTIVE) {
+            throw new IllegalStateException(
+                    directoryOption.getPath() + " is a " + EnumNames.format(version.getSiteRole())
+                            + " site; give the command at the active one, or run 'wex cluster promote'");
+        }
     }
 
     private void recordFailure(AdminClient client) {

@@ -1,5 +1,6 @@
 package com.wakefield.wex.cli.admin;
 
+import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.InputException;
@@ -61,13 +62,18 @@ public final class OperatorOption {
 
     /** Returns the operator that this option selects in the cluster directory of {@code version}. */
     Credentials selectOperator(ConfigVersion version) {
-        List<Credentials> candidates = new ConfigStore(version.directory().path())
-                .readOperators(version).stream()
-                        .filter(operator -> name == null || operator.username().equals(name))
-                        .toList();
+        Path directory = version.directory().path();
+        return selectOperator(new ConfigStore(directory).readOperators(version), directory);
+    }
+
+    /** Returns the one of {@code operators}, which are those of {@code directory}, that this option selects. */
+    public Credentials selectOperator(List<Credentials> operators, Path directory) {
+        List<Credentials> candidates = operators.stream()
+                .filter(operator -> name == null || operator.username().equals(name))
+                .toList();
         if (candidates.size() != 1) {
             throw new InputException(
-                    version.directory().path().resolve(OperatorsFile.NAME),
+                    directory.resolve(OperatorsFile.NAME),
                     candidates.isEmpty()
                             ? "has no operator '" + name + "'"
                             : "has " + candidates.size() + " operators; select one with --operator");

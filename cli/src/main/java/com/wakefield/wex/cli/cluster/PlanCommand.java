@@ -1,6 +1,7 @@
 package com.wakefield.wex.cli.cluster;
 
 import com.wakefield.wex.cli.output.TextTable;
+import com.wakefield.wex.cli.site.StandbyOptions;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.HostsFile;
 import com.wakefield.wex.config.NodeConfig;
@@ -42,11 +43,27 @@ final class PlanCommand implements Runnable {
     @Mixin
     private ClusterOptions clusterOptions;
 
+    @Mixin
+    private StandbyOptions standbyOptions;
+
     @Override
     public void run() {
         List<String> hosts = HostsFile.read(hostsFile);
+        standbyOptions.validateForNewCluster(hosts);
         ClusterDirectory directory =
                 clusterOptions.createDistributedCluster(directoryOption.getPath(), hosts, subscriberCount);
+        printHosts(directory, hosts);
+        standbyOptions
+                .addToNewCluster(directory)
+                .ifPresent(standby -> printHosts(
+                        standby,
+                        standby.getNodes().stream()
+                                .map(NodeConfig::host)
+                                .distinct()
+                                .toList()));
+    }
+
+    private void printHosts(ClusterDirectory directory, List<String> hosts) {
         TextTable table = new TextTable("HOST", "NODES");
         for (String host : hosts) {
             List<String> names = directory.clusterFile().getHostNodes(host).stream()

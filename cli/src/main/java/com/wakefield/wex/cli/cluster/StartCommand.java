@@ -1,16 +1,25 @@
 package com.wakefield.wex.cli.cluster;
 
 import com.wakefield.wex.cli.admin.EditedFiles;
+import com.wakefield.wex.cli.site.AddStandbyCommand;
+import com.wakefield.wex.cli.site.StandbyOptions;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.ConfigStore;
+import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.SiteFile;
 import com.wakefield.wex.launcher.ClusterOptions;
 import com.wakefield.wex.launcher.DirectoryOption;
 import com.wakefield.wex.launcher.LocalCluster;
+import com.wakefield.wex.launcher.LoopbackPorts;
 import com.wakefield.wex.server.console.Console;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,6 +46,9 @@ final class StartCommand implements Callable<Integer> {
     @Mixin
     private ClusterOptions clusterOptions;
 
+    @Mixin
+    private StandbyOptions standbyOptions;
+
     @Option(
             names = "--timeout",
             paramLabel = "SECONDS",
@@ -45,13 +57,33 @@ final class StartCommand implements Callable<Integer> {
     private int timeoutSeconds;
 
     @Override
-    public Integer call() throws InterruptedException {
+    public Integer call() throws IOException, InterruptedException {
+        Path path = directoryOption.getPath();
+        Optional<Path> standbyPath = standbyOptions.findPath();
+        boolean isNew = !ClusterDirectory.exists(path);
+        if (isNew) {
+            standbyOptions.validateForNewCluster(List.of(LoopbackPorts.HOST));
+            ClusterDirectory directory = clusterOptions.createLocalCluster(path, ClusterSettings.DEFAULTS);
+            standbyOptions.addToNewCluster(directory);
+            startSite(directory, true);
+        } else {
+            ClusterDirectory directory = openDirectory(path);
+            clusterOptions.requireConsistentWith(directory);
+            startSite(directory, false);
+        }
+        if (standbyPath.isPresent()) {
+            if (!ClusterDirectory.exists(standbyPath.get())) {
+                AddStandbyCommand.addStandby(path, standbyOptions);
+            }
+            startSite(openDirectory(standbyPath.get()), false);
+        }
+        return 0;
+    }
+
+    private void startSite(ClusterDirectory directory, boolean isNew) throws InterruptedException {
         PrintWriter progress = spec.commandLine().getErr();
-        boolean isNew = !ClusterDirectory.exists(directoryOption.getPath());
-        ClusterDirectory directory = isNew
-                ? clusterOptions.createLocalCluster(directoryOption.getPath(), ClusterSettings.DEFAULTS)
-                : openDirectory();
-        boolean hadPublishedCopy = new ConfigStore(directory.path()).hasPublishedCopy();
+        ConfigStore store = new ConfigStore(directory.path());
+        boolean hadPublishedCopy = store.hasPublishedCopy();
         LocalCluster cluster = LocalCluster.createDetached(directory);
         try {
             cluster.startNodes(Duration.ofSeconds(timeoutSeconds), progress::println);
@@ -62,20 +94,22 @@ final class StartCommand implements Callable<Integer> {
             }
             throw e;
         }
-        // While the cluster runs, an edit may be unfinished, so only an operator publishes it.
-        if (!isNew && cluster.hasStartedAllNodes()) {
+        SiteFile.Role role = store.loadPublishedVersion().getSiteRole();
+        String state = isNew ? "; the market is open" : "";
+        if (role != SiteFile.Role.ACTIVE) {
+            state = "; this is a " + EnumNames.format(role) + " site";
+        } else if (!isNew && cluster.hasStartedAllNodes()) {
+            // While the cluster runs, an edit may be unfinished, so only an operator publishes it.
             EditedFiles.publishDifferences(
                     directory.path(), hadPublishedCopy, Duration.ofSeconds(timeoutSeconds), progress::println);
         }
-        progress.println(
-                "all " + directory.getNodes().size() + " nodes are ready" + (isNew ? "; the market is open" : ""));
+        progress.println("all " + directory.getNodes().size() + " nodes are ready" + state);
         progress.println("console: "
                 + Console.getUri(directory.getNodes(), directory.clusterFile().tls()));
-        return 0;
     }
 
-    private ClusterDirectory openDirectory() {
-        ConfigStore store = new ConfigStore(directoryOption.getPath());
+    private static ClusterDirectory openDirectory(Path path) {
+        ConfigStore store = new ConfigStore(path);
         // Reports a wrong edit before any node starts.
         store.loadVersion();
         ClusterDirectory directory = store.loadPublishedVersion().directory();
@@ -88,7 +122,6 @@ final class StartCommand implements Callable<Integer> {
             throw new IllegalArgumentException("the nodes of " + directory.path() + " are on " + hostCount
                     + " hosts; run 'wex node --host HOST' on each");
         }
-        clusterOptions.requireConsistentWith(directory);
         return directory;
     }
 }

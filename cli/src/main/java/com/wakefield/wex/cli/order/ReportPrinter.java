@@ -43,6 +43,10 @@ final class ReportPrinter {
                 "partition",
                 report.partition());
         printField(report.reportType() == ReportType.NOTICE, "last_surviving_report", report.previousOrderId());
+        printField(
+                report.reportType() == ReportType.NOTICE && report.leavesQuantity() > 0,
+                "kept_orders",
+                report.leavesQuantity());
         printField(report.reason() != Reason.NONE, "reason", EnumNames.format(report.reason()));
         if (!attributes.wrap(report).isEmpty()) {
             output.getBuilder().append(attributes);

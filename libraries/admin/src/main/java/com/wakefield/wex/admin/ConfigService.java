@@ -95,6 +95,10 @@ public final class ConfigService {
         return new Credentials(NODE_USERNAME, directory.readSecret());
     }
 
+    public ConfigVersion getVersion() {
+        return version;
+    }
+
     /** Call this before the node opens the ports of {@code node}. Thread-safe. */
     public void setRunningNode(NodeConfig node) {
         runningNode = node;
@@ -162,7 +166,8 @@ public final class ConfigService {
         }
     }
 
-    private void installFiles(ConfigFiles files, String source) {
+    /** Stores and applies {@code files}, or throws an {@link OperationException}. {@code source} is for the log. */
+    public void installFiles(ConfigFiles files, String source) {
         ConfigFiles oldFiles = version.files();
         try {
             version = store.installFiles(files);

@@ -66,6 +66,11 @@ public record ClusterConfig(
                 0);
     }
 
+    /** Returns a configuration that only answers questions about {@code nodes}. */
+    public static ClusterConfig describeTopology(List<NodeConfig> nodes) {
+        return new ClusterConfig(1970_01_01, ClusterSettings.DEFAULTS, nodes, List.of(), List.of(), "");
+    }
+
     /** Returns the date of {@link #day} as YYYYMMDD. */
     public int tradingDay() {
         return day.tradingDay();

@@ -23,7 +23,7 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
     /** Holds each replica's record that its set has begun a day. It is outside the data root on purpose. */
     public static final String START_RECORD_DIRECTORY_NAME = "started";
 
-    static final String SECRET_FILE_NAME = "cluster.secret";
+    public static final String SECRET_FILE_NAME = "cluster.secret";
     private static final String PID_DIRECTORY_NAME = "run";
 
     public ClusterDirectory {

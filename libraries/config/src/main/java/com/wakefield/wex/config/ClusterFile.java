@@ -53,7 +53,7 @@ public record ClusterFile(
     }
 
     /** Like {@link #read}, as if {@code file} contained {@code text}. */
-    static ClusterFile parse(Path file, String text) {
+    public static ClusterFile parse(Path file, String text) {
         TomlSection root = TomlSection.parse(file, text);
         int version = root.getInt("version", 1, Integer.MAX_VALUE);
         if (version > VERSION) {
@@ -72,6 +72,10 @@ public record ClusterFile(
     }
 
     public void write(Path file) {
+        TextFiles.write(file, formatText());
+    }
+
+    String formatText() {
         StringBuilder text = new StringBuilder()
                 .append(formatIdentity(day))
                 .append("trading_day = " + tradingDay() + "\n")
@@ -83,7 +87,7 @@ public record ClusterFile(
                 .append("\n[settings]\n" + SettingsTable.format(settings))
                 .append(tls.formatTables());
         nodes.forEach(node -> text.append('\n').append(NodeTables.format(node)));
-        TextFiles.write(file, text);
+        return text.toString();
     }
 
     /** Returns the date of {@link #day} as YYYYMMDD. */
@@ -101,6 +105,10 @@ public record ClusterFile(
 
     public ClusterFile withDataRoot(Path newDataRoot) {
         return new ClusterFile(day, lastTradedDay, newDataRoot, archiveRoot, settings, nodes, tls);
+    }
+
+    public ClusterFile withArchiveRoot(Optional<Path> newArchiveRoot) {
+        return new ClusterFile(day, lastTradedDay, dataRoot, newArchiveRoot, settings, nodes, tls);
     }
 
     public ClusterFile withNodes(List<NodeConfig> newNodes) {

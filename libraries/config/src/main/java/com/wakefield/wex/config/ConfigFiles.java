@@ -22,7 +22,7 @@ import java.util.regex.Pattern;
  * @param revision 0 in a new cluster. Each change has a higher one: its time in milliseconds, if clocks allow
  */
 public record ConfigFiles(long revision, Map<String, String> textsByName) {
-    static final List<String> NAMES = List.of(
+    public static final List<String> NAMES = List.of(
             SymbolsFile.NAME,
             CredentialsFile.NAME,
             MembersFile.NAME,
@@ -32,6 +32,7 @@ public record ConfigFiles(long revision, Map<String, String> textsByName) {
             RenamedSymbolsFile.NAME,
             EndedDaysFile.NAME,
             OperatorsFile.NAME,
+            SiteFile.NAME,
             ClusterFile.NAME);
     static final String REVISION_FILE_NAME = "config.revision";
 
@@ -55,6 +56,11 @@ public record ConfigFiles(long revision, Map<String, String> textsByName) {
         Map<String, String> texts = new HashMap<>(textsByName);
         texts.put(ClusterFile.NAME, other.textsByName.getOrDefault(ClusterFile.NAME, ""));
         return new ConfigFiles(revision, texts);
+    }
+
+    public ConfigFiles withClusterFile(ClusterFile clusterFile) {
+        String text = DATA_ROOT_LINE.matcher(clusterFile.formatText()).replaceFirst("");
+        return withClusterFileOf(new ConfigFiles(revision, Map.of(ClusterFile.NAME, text)));
     }
 
     /** Returns these files without those that hold passwords. */
@@ -103,7 +109,7 @@ public record ConfigFiles(long revision, Map<String, String> textsByName) {
                 .map(line -> line.group(1).toLowerCase(Locale.ROOT));
     }
 
-    static ConfigFiles read(Path directory) {
+    public static ConfigFiles read(Path directory) {
         return new ConfigFiles(
                 readRevision(directory),
                 NAMES.stream()
@@ -130,7 +136,7 @@ public record ConfigFiles(long revision, Map<String, String> textsByName) {
     }
 
     /** Makes {@code targetPath} a cluster directory with these files and the secret of {@code clusterPath}. */
-    void writeWithSecret(Path clusterPath, Path targetPath) {
+    public void writeWithSecret(Path clusterPath, Path targetPath) {
         write(targetPath);
         TextFiles.writeSecret(
                 targetPath.resolve(ClusterDirectory.SECRET_FILE_NAME),

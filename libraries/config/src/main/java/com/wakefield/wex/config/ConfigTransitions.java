@@ -49,15 +49,11 @@ final class ConfigTransitions {
      */
     static boolean keepsReplicaSets(List<NodeConfig> oldNodes, List<NodeConfig> newNodes) {
         try {
-            validateReplicaSets(describeTopology(oldNodes), describeTopology(newNodes));
+            validateReplicaSets(ClusterConfig.describeTopology(oldNodes), ClusterConfig.describeTopology(newNodes));
             return true;
         } catch (IllegalArgumentException e) {
             return false;
         }
-    }
-
-    private static ClusterConfig describeTopology(List<NodeConfig> nodes) {
-        return new ClusterConfig(1970_01_01, ClusterSettings.DEFAULTS, nodes, List.of(), List.of(), "");
     }
 
     private static void validateReplicaSets(ClusterConfig oldConfig, ClusterConfig newConfig) {

@@ -3,6 +3,7 @@ package com.wakefield.wex.config;
 import com.wakefield.wex.transport.Credentials;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /** One consistent reading of a cluster directory: the text of its files, and what they mean to a node. */
 public record ConfigVersion(
@@ -10,7 +11,8 @@ public record ConfigVersion(
         ClusterDirectory directory,
         ClusterConfig config,
         List<Credentials> operators,
-        List<EndedDaysFile.EndedDay> endedDays) {
+        List<EndedDaysFile.EndedDay> endedDays,
+        Optional<SiteFile> site) {
     /** Parses the CSV files of {@code filesPath}, for the cluster file and the secret of {@code directory}. */
     static ConfigVersion read(ClusterDirectory directory, Path filesPath) {
         return read(directory, filesPath, filesPath);
@@ -18,12 +20,19 @@ public record ConfigVersion(
 
     /** Takes the accounts' passwords and the operators from {@code secretsPath} instead. */
     static ConfigVersion read(ClusterDirectory directory, Path filesPath, Path secretsPath) {
+        ConfigFiles files = ConfigFiles.read(filesPath);
         return new ConfigVersion(
-                ConfigFiles.read(filesPath),
+                files,
                 directory,
                 directory.loadNodeConfig(filesPath, secretsPath),
                 OperatorsFile.read(secretsPath.resolve(OperatorsFile.NAME)),
-                EndedDaysFile.read(filesPath));
+                EndedDaysFile.read(filesPath),
+                SiteFile.find(files));
+    }
+
+    /** A single site is active. */
+    public SiteFile.Role getSiteRole() {
+        return site.map(SiteFile::role).orElse(SiteFile.Role.ACTIVE);
     }
 
     public long getRevision() {

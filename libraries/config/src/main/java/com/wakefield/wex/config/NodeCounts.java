@@ -78,6 +78,10 @@ public record NodeCounts(
                 kindCounts.getOrDefault(NodeKind.FIX_GATEWAY, 0) / REPLICAS_PER_PARTITION);
     }
 
+    public boolean hasSameReplicaSets(NodeCounts other) {
+        return partitions == other.partitions && fixShards == other.fixShards;
+    }
+
     static void requireRange(String name, int count, int min, int max) {
         if (count < min || count > max) {
             throw new IllegalArgumentException(

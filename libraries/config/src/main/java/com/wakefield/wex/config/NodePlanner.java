@@ -93,6 +93,10 @@ public final class NodePlanner {
         return planner.sortNodes();
     }
 
+    public static int findLowestPort(List<NodeConfig> nodes) {
+        return nodes.stream().flatMap(node -> node.ports().values().stream()).reduce(Integer.MAX_VALUE, Math::min);
+    }
+
     public static int findHighestPort(List<NodeConfig> nodes) {
         return nodes.stream().flatMap(node -> node.ports().values().stream()).reduce(0, Math::max);
     }

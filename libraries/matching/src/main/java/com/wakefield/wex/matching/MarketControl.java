@@ -94,8 +94,7 @@ final class MarketControl {
             case AuditInputDecoder.TEMPLATE_ID -> onAudit(input.decode(new AuditInputDecoder()));
             case HistoryInputDecoder.TEMPLATE_ID -> state.startIdRange(reports.getTimestampNs());
             case LoginRenewalInputDecoder.TEMPLATE_ID -> {}
-            case RecoveryInputDecoder.TEMPLATE_ID ->
-                onRecovery(input.decode(new RecoveryInputDecoder()).recoveryNumber());
+            case RecoveryInputDecoder.TEMPLATE_ID -> onRecovery(input.decode(new RecoveryInputDecoder()));
             default -> throw input.createUnexpectedTypeException();
         }
     }
@@ -128,7 +127,7 @@ final class MarketControl {
         Session session = state.findOrAddSession(id);
         if (isNew && state.recoveryNumber > 0 && state.rules.recoversLaterNumbers()) {
             // The session may have traded in lost entries.
-            reportRecovery(session);
+            reportRecovery(session, 0);
         }
         return session;
     }
@@ -253,7 +252,9 @@ final class MarketControl {
         state.commandIds.add(input.commandId());
     }
 
-    private void onRecovery(int recoveryNumber) {
+    private void onRecovery(RecoveryInputDecoder input) {
+        int recoveryNumber = input.recoveryNumber();
+        boolean keepsOpenOrders = Booleans.decode(input.keepsOpenOrders());
         if (recoveryNumber <= state.recoveryNumber) {
             return;
         }
@@ -269,10 +270,13 @@ final class MarketControl {
         }
         for (Session session : state.getSessions()) {
             if (session.rules != null || state.rules.recoversLaterNumbers()) {
-                reportRecovery(session);
+                reportRecovery(session, keepsOpenOrders ? session.openOrderCount : 0);
             }
         }
         auctions.continueAuction(Integer.MAX_VALUE);
+        if (keepsOpenOrders) {
+            return;
+        }
         // A lost entry may have canceled or filled any open order, so none may remain for the next input to trade with.
         massCanceler.cancelOpenOrders(state.getSessions(), Reason.PARTITION_RECOVERED);
         while (!state.cancelingSessions.isEmpty()) {
@@ -280,10 +284,10 @@ final class MarketControl {
         }
     }
 
-    private void reportRecovery(Session session) {
+    private void reportRecovery(Session session, int keptOrderCount) {
         long survivingSequence = session.lastReportSequence;
         session.lastReportSequence = Recoveries.moveCounter(survivingSequence, state.recoveryNumber);
-        reports.reportRecovery(session, survivingSequence);
+        reports.reportRecovery(session, survivingSequence, keptOrderCount);
         session.survivingSequencesByNotice.put(session.lastReportSequence, survivingSequence);
     }
 }

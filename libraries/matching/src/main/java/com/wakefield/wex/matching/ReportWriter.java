@@ -111,12 +111,13 @@ public final class ReportWriter {
         }
     }
 
-    void reportRecovery(Session session, long survivingSequence) {
+    void reportRecovery(Session session, long survivingSequence, int keptOrderCount) {
         long block = startReport(ReportType.NOTICE, session);
         encodeOrder(block, 0, 0, 0, Side.NONE.value(), 0, 0);
         encodeOutcome(block, 0, 0, 0);
         putByte(block + ReportEncoder.reasonEncodingOffset(), Reason.PARTITION_RECOVERED.value());
         putLong(block + ReportEncoder.previousOrderIdEncodingOffset(), survivingSequence);
+        putInt(block + ReportEncoder.leavesQuantityEncodingOffset(), keptOrderCount);
     }
 
     /** Reports a request that had no effect on any book. */

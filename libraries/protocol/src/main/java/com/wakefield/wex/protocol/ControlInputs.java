@@ -107,7 +107,13 @@ public final class ControlInputs {
     }
 
     public static DirectBuffer encodeRecovery(int recoveryNumber) {
-        return encodeInput(new RecoveryInputEncoder(), input -> input.recoveryNumber(recoveryNumber));
+        return encodeRecovery(recoveryNumber, false);
+    }
+
+    public static DirectBuffer encodeRecovery(int recoveryNumber, boolean keepsOpenOrders) {
+        return encodeInput(
+                new RecoveryInputEncoder(),
+                input -> input.recoveryNumber(recoveryNumber).keepsOpenOrders(Booleans.encode(keepsOpenOrders)));
     }
 
     private static <T extends MessageEncoderFlyweight> DirectBuffer encodeInput(T encoder, Consumer<T> fieldWriter) {

@@ -77,6 +77,17 @@ public final class StartRecord {
                 .reduce(LastRecovery.NONE, LastRecovery::selectLater);
     }
 
+    /**
+     * Records on {@code disk} that the day of {@code identity} has begun, so that empty journals cannot begin it again.
+     */
+    public static void markAsStarted(Disk disk, DataIdentity identity) {
+        ClusterDay day = identity.day();
+        for (int index = 0; index < ReplicaOptions.REPLICA_COUNT; index++) {
+            writeValues(
+                    disk, getFileName(identity.owner(), index), day.clusterId(), day.dayCounter(), day.tradingDay());
+        }
+    }
+
     int getRecoveryNumber() {
         return recovery.number();
     }
@@ -127,12 +138,23 @@ public final class StartRecord {
     }
 
     private void writeFile(LastRecovery written) {
+        writeValues(
+                disk,
+                fileName,
+                LongStream.concat(
+                                LongStream.of(
+                                        day.clusterId(),
+                                        day.dayCounter(),
+                                        day.tradingDay(),
+                                        written.number(),
+                                        generation),
+                                written.encodeEntries())
+                        .toArray());
+    }
+
+    private static void writeValues(Disk disk, String fileName, long... values) {
         try (ValueFile file = new ValueFile(disk, fileName)) {
-            file.write(LongStream.concat(
-                            LongStream.of(
-                                    day.clusterId(), day.dayCounter(), day.tradingDay(), written.number(), generation),
-                            written.encodeEntries())
-                    .toArray());
+            file.write(values);
             file.sync();
         }
     }

@@ -11,7 +11,11 @@ public interface Node extends AutoCloseable {
         PRIMARY,
         BACKUP,
         RECOVERING,
-        UP
+        UP,
+        /** Any node of a standby site. */
+        STANDBY,
+        /** Any node of a site that neither trades nor follows. */
+        FENCED
     }
 
     /** Returns the current role. Call this on the event loop's thread. */

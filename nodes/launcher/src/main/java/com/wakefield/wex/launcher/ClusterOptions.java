@@ -20,7 +20,6 @@ import com.wakefield.wex.config.SymbolsFile;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneId;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -136,7 +135,7 @@ public final class ClusterOptions {
                 "--fix-sessions",
                 fixSessions,
                 config.getAccounts(AccessProtocol.FIX).size());
-        requireEqual("--base-port", basePort, Collections.min(listPorts(config.nodes())));
+        requireEqual("--base-port", basePort, NodePlanner.findLowestPort(config.nodes()));
         requireEqual("--data-root", getDataRoot(), directory.getDataRoot());
         requireEqual("--set", applySettings(config.settings()), config.settings());
         if (symbolsFile != null) {

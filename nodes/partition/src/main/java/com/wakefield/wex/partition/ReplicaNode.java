@@ -16,6 +16,7 @@ import com.wakefield.wex.replication.ReplicaListener;
 import com.wakefield.wex.replication.ReplicaOptions;
 import com.wakefield.wex.replication.ReplicatedNode;
 import com.wakefield.wex.replication.StartConditions;
+import com.wakefield.wex.replication.StateMachine;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.Disk;
@@ -80,6 +81,11 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
                 .reserveCapacity(config.settings().reservedOrders());
         loop.listen(node.getEndpoint(Service.LINK), ConnectionOptions.INTERNAL, linkServer);
         loop.addAgent(this::doWork);
+    }
+
+    /** Returns an empty partition that matches on the calling thread. */
+    public static StateMachine createStateMachine() {
+        return new PartitionState(null);
     }
 
     public static Optional<JournalOrigin> findJournalOrigin(Disk disk, LogSizes logSizes) {

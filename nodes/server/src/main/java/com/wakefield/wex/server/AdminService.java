@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.wakefield.wex.admin.AdminServer;
 import com.wakefield.wex.admin.ConfigService;
 import com.wakefield.wex.admin.OperationRegistry;
+import com.wakefield.wex.admin.Replies;
+import com.wakefield.wex.admin.site.SiteMonitor;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.NodeConfig;
@@ -25,6 +27,7 @@ final class AdminService implements AutoCloseable {
     private final CompletableFuture<Boolean> synchronization = new CompletableFuture<>();
     private final AdminServer server;
     private final ConfigService configService;
+    private final SiteMonitor siteMonitor;
     private @Nullable ConfigVersion version;
     private @Nullable Attachment attachment;
     private long leaseEndNs;
@@ -44,12 +47,14 @@ final class AdminService implements AutoCloseable {
                         StartCheck.QUERY,
                         (operator, request) -> CompletableFuture.supplyAsync(
                                 () -> StartCheck.checkNode(storedVersion.directory(), configService.getRunningNode())));
+        siteMonitor = new SiteMonitor(loop, server.createRegistry(Runnable::run), configService, node);
+        Replies.runWhenDone(synchronization, loop::execute, siteMonitor::startPolling);
         new Thread(this::runLoop, "admin").start();
     }
 
     /** Returns a future that completes once replicas have confirmed that {@link #getVersion} is current. */
     CompletableFuture<?> getSynchronization() {
-        return synchronization;
+        return siteMonitor.getFirstPoll();
     }
 
     void setRunningNode(NodeConfig node) {

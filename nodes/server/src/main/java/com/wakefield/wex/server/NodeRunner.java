@@ -12,6 +12,7 @@ import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.SiteFile;
 import com.wakefield.wex.fix.FixGatewayNode;
 import com.wakefield.wex.gateway.GatewayNode;
 import com.wakefield.wex.marketdata.PublisherNode;
@@ -23,6 +24,7 @@ import com.wakefield.wex.replication.ReplicatedNode;
 import com.wakefield.wex.replication.StartConditions;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.server.monitor.NodeMonitor;
+import com.wakefield.wex.server.site.PassiveNodes;
 import com.wakefield.wex.server.warmup.FeedWarmUp;
 import com.wakefield.wex.server.warmup.OrderPathWarmUp;
 import com.wakefield.wex.transport.Disk;
@@ -61,6 +63,7 @@ final class NodeRunner {
     private final NodeConfig nodeConfig;
     private final Optional<ReplicaOptions> recoveredAs;
     private final Path dataDirectory;
+    private final SiteFile.Role siteRole;
     private final CpuPlan cpuPlan;
     private final long spinNs;
     private final SystemPlatform platform = new SystemPlatform();
@@ -83,8 +86,12 @@ final class NodeRunner {
         this.earlierSessionJob = new EarlierSessionJob(loop, () -> this.version);
         this.nodeConfig = nodeConfig;
         this.dataDirectory = version.directory().getDataDirectory(nodeConfig);
-        this.cpuPlan = CpuPlan.forHost(
+        this.siteRole = version.getSiteRole();
+        CpuPlan hostPlan = CpuPlan.forHost(
                 startConfig.nodes(), nodeConfig.host(), Runtime.getRuntime().availableProcessors());
+        // A passive site claims no CPU, and stays off those that an active one on the same machine would claim.
+        this.cpuPlan =
+                siteRole == SiteFile.Role.ACTIVE ? hostPlan : new CpuPlan(0, hostPlan.dedicatedCpuCount(), false);
         this.spinNs = CpuPlan.needsOwnCpu(nodeConfig, startConfig.nodes()) ? cpuPlan.spinNs() : 0;
     }
 
@@ -116,7 +123,7 @@ final class NodeRunner {
         SpinningExecutor matcherExecutor = nodeConfig.kind() == NodeKind.REPLICA && cpuPlan.hasMatcherThreads()
                 ? new SpinningExecutor("matcher", spinNs)
                 : null;
-        Optional<PortWatchdog> watchdog = nodeConfig.kind() == NodeKind.FIX_GATEWAY
+        Optional<PortWatchdog> watchdog = nodeConfig.kind() == NodeKind.FIX_GATEWAY && siteRole == SiteFile.Role.ACTIVE
                 ? PortWatchdog.tryStart(loop, nodeConfig.getEndpoint(Service.FIX))
                 : Optional.empty();
         watchdog.ifPresent(platform::setListenerObserver);
@@ -124,7 +131,7 @@ final class NodeRunner {
         // A node that spins has its own cores. On a shared host, a full warm-up would delay every node's start.
         if (cpuPlan.spinNs() > 0) {
             CpuAffinity.runAvoidingClaimedCpus(cpuPlan, () -> warmUp(monitor, matcherExecutor));
-        } else if (startConfig.settings().warmUp() && handlesOrders()) {
+        } else if (startConfig.settings().warmUp() && handlesOrders() && siteRole == SiteFile.Role.ACTIVE) {
             OrderPathWarmUp.runBriefly(dataDirectory.resolve("warm-up"), startConfig, nodeConfig.kind(), null);
         }
         ManagedNode node = createNode(matcherExecutor);
@@ -230,6 +237,10 @@ final class NodeRunner {
         loop.setNodeIdentity(startConfig.getNodeIdentity(nodeConfig));
         loop.loadNativeLibraries();
         Disk disk = fence.guardDisk(new FileSystemDisk(dataDirectory, PageCache.loadControl()));
+        if (siteRole != SiteFile.Role.ACTIVE) {
+            return PassiveNodes.createNode(
+                    loop, disk, () -> createStartConditions().recordDisk(), () -> version, nodeConfig);
+        }
         return switch (nodeConfig.kind()) {
             case REPLICA ->
                 new ReplicaNode(
@@ -288,7 +299,8 @@ final class NodeRunner {
         CpuAffinity affinity = CpuAffinity.confineProcess(cpuPlan);
         if (spinNs > 0) {
             affinity.pinCurrentThread();
-        } else if (nodeConfig.kind() == NodeKind.PUBLISHER || nodeConfig.kind() == NodeKind.RELAY) {
+        } else if (siteRole == SiteFile.Role.ACTIVE
+                && (nodeConfig.kind() == NodeKind.PUBLISHER || nodeConfig.kind() == NodeKind.RELAY)) {
             affinity.pinToSharedCpu();
         }
         if (matcherExecutor != null) {
@@ -312,6 +324,7 @@ final class NodeRunner {
         }
         version = newVersion;
         hasEnded = !newVersion.config().day().equals(startConfig.day())
+                || newVersion.getSiteRole() != siteRole
                 || findSameNode(newVersion, nodeConfig).isEmpty();
         hasNewGeneration = findSameNode(newVersion, nodeConfig)
                 .filter(same -> same.generation() > nodeConfig.generation())

@@ -8,10 +8,12 @@ import com.wakefield.wex.config.InputException;
 import com.wakefield.wex.config.Names;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.PastDays;
+import com.wakefield.wex.config.SiteFile;
 import com.wakefield.wex.fix.FixGatewayNode;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.replication.DataDirectory;
 import com.wakefield.wex.replication.ReplicaOptions;
+import com.wakefield.wex.replication.StandbyReplica;
 import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.replication.log.IdentityFile;
 import com.wakefield.wex.replication.log.LogSizes;
@@ -120,6 +122,9 @@ public final class NodeServer {
             case REPLICA -> directory.prepareForReplica(identity, ReplicaNode::findJournalOrigin);
             case FIX_GATEWAY -> directory.prepareForReplica(identity, FixGatewayNode::findJournalOrigin);
             default -> directory.prepareForDerivedData(identity);
+        }
+        if (version.getSiteRole() == SiteFile.Role.STANDBY) {
+            StandbyReplica.moveVoidData(directory);
         }
     }
 

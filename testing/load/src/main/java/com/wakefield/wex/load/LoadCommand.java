@@ -1,6 +1,7 @@
 package com.wakefield.wex.load;
 
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.SiteFile;
 import com.wakefield.wex.launcher.DirectoryOption;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -29,6 +30,7 @@ public final class LoadCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         ClusterConfig config = directory.openDirectory().loadConfig();
         options.ownsProcess = true;
+        options.otherSiteNodes = SiteFile.readOtherNodes(directory.getPath());
         try (LoadRun run = LoadRun.start(config, options, spec.commandLine().getErr())) {
             // An interrupted run still leaves histories that can be read.
             Runtime.getRuntime().addShutdownHook(new Thread(run::close));

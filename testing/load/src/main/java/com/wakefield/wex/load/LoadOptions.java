@@ -1,8 +1,10 @@
 package com.wakefield.wex.load;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.wakefield.wex.config.NodeConfig;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,9 @@ public final class LoadOptions {
 
     /** Whether the run may change the CPU affinity of this process, which child processes would inherit. */
     transient boolean ownsProcess;
+
+    /** The nodes of the second site, which sessions try after those of their own. */
+    transient List<NodeConfig> otherSiteNodes = List.of();
 
     @Option(names = "--output", required = true, paramLabel = "O", description = "A directory that holds no run yet.")
     Path output;

@@ -67,7 +67,23 @@ record SessionPlan(Account account, double peakRate, boolean measured, List<Endp
             throw new IllegalArgumentException("--shard " + shard.number() + "/" + shard.count() + " gets none of the "
                     + sessions.size() + " sessions; use fewer shards");
         }
-        return shardSessions;
+        return options.otherSiteNodes.isEmpty()
+                ? shardSessions
+                : shardSessions.stream()
+                        .map(session -> session.addSite(ClusterConfig.describeTopology(options.otherSiteNodes)))
+                        .toList();
+    }
+
+    private SessionPlan addSite(ClusterConfig site) {
+        List<Endpoint> endpoints = new ArrayList<>(gateways);
+        if (account.protocol().isFix()) {
+            endpoints.addAll(site.getFixEndpoints(account));
+        } else {
+            site.getNodes(NodeKind.GATEWAY).forEach(gateway -> endpoints.add(gateway.getEndpoint(Service.ORDER)));
+            // Spreads the sessions over that site's gateways.
+            Collections.rotate(endpoints.subList(gateways.size(), endpoints.size()), account.session());
+        }
+        return new SessionPlan(account, peakRate, measured, endpoints);
     }
 
     /**

@@ -45,7 +45,12 @@ class AlertsIT extends SystemTestBase {
         assertThat(Programs.runCommand(
                         new ProcessBuilder(promtool, "check", "rules", "--lint-fatal", RULES.toString())))
                 .contains("SUCCESS");
-        assertThat(Programs.runCommand(new ProcessBuilder(promtool, "test", "rules", RULE_TESTS.toString())))
+        assertThat(Programs.runCommand(new ProcessBuilder(
+                        promtool,
+                        "test",
+                        "rules",
+                        RULE_TESTS.toString(),
+                        RULE_TESTS.resolveSibling("standby-alerts-test.yml").toString())))
                 .contains("SUCCESS");
     }
 

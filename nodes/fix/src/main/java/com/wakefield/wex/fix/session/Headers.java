@@ -10,6 +10,7 @@ import com.wakefield.wex.fix.message.Fields;
 import com.wakefield.wex.fix.message.InvalidFieldException;
 import com.wakefield.wex.fix.message.MessageWriter;
 import com.wakefield.wex.fix.message.RequestParser;
+import com.wakefield.wex.fix.state.SessionState;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.transport.Clock;
 
@@ -99,6 +100,10 @@ final class Headers {
     }
 
     static ProtocolException createSeqNumException(long msgSeqNum, long expectedSeqNum) {
+        if (expectedSeqNum == SessionState.RESET_REQUIRED) {
+            return new ProtocolException(
+                    "the exchange has been restored and has lost this session's sequence numbers; log on with ResetSeqNumFlag (141)");
+        }
         return new ProtocolException("MsgSeqNum too low, expecting " + expectedSeqNum + " but received " + msgSeqNum);
     }
 

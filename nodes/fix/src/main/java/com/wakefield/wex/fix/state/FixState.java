@@ -23,6 +23,7 @@ import com.wakefield.wex.protocol.codec.FixLookupInputDecoder;
 import com.wakefield.wex.protocol.codec.FixReplayedInputDecoder;
 import com.wakefield.wex.protocol.codec.FixReportInputDecoder;
 import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;
+import com.wakefield.wex.protocol.codec.FixRestoreInputDecoder;
 import com.wakefield.wex.protocol.codec.FixRestrictInputDecoder;
 import com.wakefield.wex.protocol.codec.FixRouteInputDecoder;
 import com.wakefield.wex.protocol.codec.FixSegmentsInputDecoder;
@@ -288,6 +289,7 @@ public final class FixState implements StateMachine {
                 onAccount(input.decode(new FixAccountInputDecoder()), timestampNs);
             case FixStartDayInputDecoder.TEMPLATE_ID ->
                 onStartDay(input.decode(new FixStartDayInputDecoder()), timestampNs);
+            case FixRestoreInputDecoder.TEMPLATE_ID -> sessions.forEach(session -> session.onRestore(timestampNs));
             case FixUpgradeInputDecoder.TEMPLATE_ID ->
                 onUpgrade(getJournalFormat(
                         input.decode(new FixUpgradeInputDecoder()).formatVersion()));

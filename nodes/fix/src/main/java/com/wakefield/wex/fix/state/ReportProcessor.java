@@ -197,7 +197,8 @@ final class ReportProcessor {
     /** The partition cancels the orders that it knows. The orders whose acceptance it has lost are canceled here. */
     private void onPartitionRecovered(SessionState session, ReportDecoder notice) {
         long lastSurvivingSequence = notice.previousOrderId();
-        String text = formatNewsPrefix(notice) + " are void, and its open orders are canceled";
+        String text = formatNewsPrefix(notice) + " are void, and its open orders are "
+                + (notice.leavesQuantity() > 0 ? "kept" : "canceled");
         long newsIndex = outbox.sendReport(session, SessionMessages.createMessage(FIX44MsgTypes.News, text), true);
         tradeCancels.cancelVoidFills(session, notice);
         session.getOrders(notice.session())

@@ -1,5 +1,7 @@
 package com.wakefield.wex.fix.state;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.wakefield.wex.client.StreamPosition;
 import com.wakefield.wex.client.StreamPositions;
 import com.wakefield.wex.protocol.Frame;
@@ -19,6 +21,9 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /** The replicated state of one FIX session. Only {@link FixState} changes it. */
 public final class SessionState {
+    /** The next inbound MsgSeqNum of a session whose numbers a restore has lost. Only a reset is not too low for it. */
+    public static final long RESET_REQUIRED = Long.MAX_VALUE;
+
     /** How many of a session's closed orders a status request or a late cancel can still find. */
     private static final int RETAINED_CLOSED_ORDER_COUNT = 4_096;
 
@@ -203,6 +208,21 @@ public final class SessionState {
     boolean isReread(ReportDecoder report) {
         return report.reportSequence() <= rereadEnds.get(report.session(), report.partition())
                 && report.reportSequence() > missedEnds.get(report.session(), report.partition());
+    }
+
+    /**
+     * Continues after lost entries, which may have used any sequence number, native order ID or ExecID up to the time
+     * {@code timestampNs}. The partitions may also have orders that only those entries knew, so requests await a
+     * replay.
+     */
+    void onRestore(long timestampNs) {
+        long timeUs = NANOSECONDS.toMicros(timestampNs);
+        nextInboundSeqNum = RESET_REQUIRED;
+        pendingRequests.skipSequencesThrough(timeUs);
+        ownExecIdCount = Math.max(ownExecIdCount, timeUs);
+        hasLostHistory = true;
+        hasReplayedDay = false;
+        replayedPartitions.clear();
     }
 
     Identity getIdentity() {

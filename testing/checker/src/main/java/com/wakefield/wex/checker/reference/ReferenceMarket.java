@@ -98,9 +98,11 @@ final class ReferenceMarket {
         addHandler(new TimerInputDecoder(), timer -> auctions.advanceTime(timer.timeNs()));
         addHandler(new AuctionStepInputDecoder(), unused -> auctions.runStep());
         addHandler(new DelistInputDecoder(), this::delistSymbol);
-        addHandler(new RecoveryInputDecoder(), recovery -> recoverPartition(recovery.recoveryNumber()));
         addHandler(new HistoryInputDecoder(), unused -> reporter.startIdRange(tradingDay));
         addHandler(new LoginRenewalInputDecoder(), unused -> {});
+        addHandler(
+                new RecoveryInputDecoder(),
+                recovery -> recoverPartition(recovery.recoveryNumber(), Booleans.decode(recovery.keepsOpenOrders())));
         addHandler(new ContinueInputDecoder(), unused -> massCancels.runNextStep());
         addHandler(new LinkProgressInputDecoder(), unused -> {});
         addHandler(new AuditInputDecoder(), unused -> {});
@@ -142,7 +144,7 @@ final class ReferenceMarket {
     private ReferenceSession addSession(int id) {
         ReferenceSession session = reporter.getSession(id);
         if (!session.isJournaled && lastRecoveryNumber > 0 && reporter.rules.version() >= 3) {
-            sendRecoveryNotice(id);
+            sendRecoveryNotice(id, false);
         }
         session.isJournaled = true;
         return session;
@@ -266,7 +268,7 @@ final class ReferenceMarket {
                 session -> session == named && session.loginNumber == disconnect.loginNumber(), Reason.DISCONNECTED);
     }
 
-    private void recoverPartition(int number) {
+    private void recoverPartition(int number, boolean keepsOpenOrders) {
         if (number > lastRecoveryNumber) {
             lastRecoveryNumber = number;
             if (reporter.rules.version() >= 4) {
@@ -277,8 +279,11 @@ final class ReferenceMarket {
             books.forEach(book -> book.recordRecovery(number));
             reporter.findSessions(
                             session -> reporter.rules.version() >= 3 ? session.isJournaled : session.rules != null)
-                    .forEach(this::sendRecoveryNotice);
+                    .forEach(id -> sendRecoveryNotice(id, keepsOpenOrders));
             auctions.continueAuction(Integer.MAX_VALUE);
+            if (keepsOpenOrders) {
+                return;
+            }
             massCancels.startUnrequested(session -> true, Reason.PARTITION_RECOVERED);
             while (!massCancels.isEmpty()) {
                 massCancels.runNextStep();
@@ -286,11 +291,12 @@ final class ReferenceMarket {
         }
     }
 
-    private void sendRecoveryNotice(int id) {
+    private void sendRecoveryNotice(int id, boolean keepsOpenOrders) {
         long lastSurviving = reporter.getSession(id).lastReportSequence;
         reporter.getSession(id).lastReportSequence = Recoveries.moveCounter(lastSurviving, lastRecoveryNumber);
         reporter.beginReport(ReportType.NOTICE, id, Symbols.ALL)
                 .reason(Reason.PARTITION_RECOVERED)
+                .leavesQuantity(keepsOpenOrders ? reporter.getSession(id).openOrderCount : 0)
                 .previousOrderId(lastSurviving);
         reporter.sendReport();
     }

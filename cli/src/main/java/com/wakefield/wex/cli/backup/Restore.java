@@ -1,0 +1,110 @@
+package com.wakefield.wex.cli.backup;
+
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.AtomicFile;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ClusterDirectory;
+import com.wakefield.wex.config.ClusterFile;
+import com.wakefield.wex.config.ConfigFiles;
+import com.wakefield.wex.config.CredentialsFile;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.OperatorsFile;
+import com.wakefield.wex.config.SiteFile;
+import com.wakefield.wex.replication.DataDirectory;
+import com.wakefield.wex.replication.StartRecord;
+import com.wakefield.wex.replication.backup.OperatorFork;
+import com.wakefield.wex.replication.log.DataIdentity;
+import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.transport.Credentials;
+import com.wakefield.wex.transport.DiskTree;
+import com.wakefield.wex.transport.system.FileSystemDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Writes a verified backup to a cluster directory. It is safe to repeat after a crash at any step. */
+record Restore(BackupDirectory backup, RestoreTarget target, ClusterFile clusterFile, Consumer<String> progress) {
+    /** Returns the replica of each set that gets the data. The other two fetch it when they start. */
+    static List<NodeConfig> listSources(ClusterConfig config) {
+        return config.listReplicaSets().stream()
+                .map(replicas -> replicas.get(0))
+                .toList();
+    }
+
+    void writeCluster(OperatorFork fork) throws IOException {
+        BackupConfig backupConfig = new BackupConfig(backup.getConfigPath());
+        List<String> newUsernames = new ArrayList<>();
+        List<Account> accounts = backupConfig.readAccounts(
+                CredentialsFile.read(target.findOriginalFile(CredentialsFile.NAME)),
+                account -> newUsernames.add(account.credentials().username()));
+        List<Credentials> operators = OperatorsFile.read(target.findOriginalFile(OperatorsFile.NAME));
+        ClusterDirectory cluster = new ClusterDirectory(target.path(), clusterFile);
+        cluster.readSecret();
+
+        target.beginRestore();
+        writeReferenceData(backupConfig.readFiles());
+        CredentialsFile.write(target.path().resolve(CredentialsFile.NAME), accounts);
+        OperatorsFile.write(target.path().resolve(OperatorsFile.NAME), operators);
+        ClusterConfig config = cluster.loadConfig();
+        for (List<NodeConfig> replicas : config.listReplicaSets()) {
+            writeReplicaSet(cluster, config, replicas, fork);
+        }
+        progress.accept("the replaced files are in "
+                + target.finishRestore(clusterFile, backup.computeId(), fork.recoveryNumber()));
+        if (!newUsernames.isEmpty()) {
+            progress.accept("warning: " + CredentialsFile.NAME
+                    + " lacked these accounts, which have new passwords there: " + String.join(", ", newUsernames));
+        }
+    }
+
+    /** The revision is the current time, so that no surviving host has a newer one. */
+    private void writeReferenceData(ConfigFiles files) {
+        Map<String, String> texts = new HashMap<>(files.textsByName());
+        // A rehearsal must not follow or replace the real second site.
+        texts.keySet().removeAll(List.of(ClusterFile.NAME, SiteFile.NAME));
+        new ConfigFiles(Math.max(files.revision() + 1, System.currentTimeMillis()), texts).write(target.path());
+    }
+
+    private void writeReplicaSet(
+            ClusterDirectory cluster, ClusterConfig config, List<NodeConfig> replicas, OperatorFork fork)
+            throws IOException {
+        DataIdentity identity = DataIdentity.forNode(config, replicas.get(0));
+        // A data root outside the cluster directory may not reach the hosts with it.
+        StartRecord.markAsStarted(
+                new FileSystemDisk(cluster.path()).openSubdirectory(ClusterDirectory.START_RECORD_DIRECTORY_NAME),
+                identity);
+        for (NodeConfig replica : replicas) {
+            Path directory = cluster.getDataDirectory(replica);
+            DiskTree disk = new FileSystemDisk(cluster.getDataRoot()).openSubdirectory(replica.name());
+            disk.listFiles().forEach(disk::delete);
+            boolean isSource = listSources(config).contains(replica);
+            if (isSource) {
+                copyFiles(backup.listFiles(identity.owner()), directory);
+            }
+            DataDirectory.assignIdentity(disk, identity, LogSizes.DEFAULTS);
+            DataDirectory.requireRecovery(disk, fork.recoveryNumber());
+            if (isSource) {
+                fork.appendToJournal(
+                        disk, LogSizes.DEFAULTS, config, replica, Instant.EPOCH.until(Instant.now(), ChronoUnit.NANOS));
+            }
+            disk.syncDirectory();
+        }
+    }
+
+    private static void copyFiles(List<Path> files, Path directory) throws IOException {
+        for (Path file : files) {
+            // Files.copy(Path, Path) would keep the permissions of a read-only backup.
+            try (AtomicFile copy = new AtomicFile(directory.resolve(file.getFileName()))) {
+                Files.copy(file, copy.getOutput());
+                copy.commit();
+            }
+        }
+    }
+}

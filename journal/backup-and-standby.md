@@ -1,0 +1,66 @@
+# Backup, restore and the standby site
+
+## Problem
+
+There was no backup command. A `tar` of a running cluster is inconsistent, and restoring even a stopped one took two recoveries for each partition, manual changes for FIX, and canceled every order. A move to a second site
+took over 20 manual steps.
+
+## One follower for both
+
+A fourth member of the replica set was rejected: three is fixed on the wire, and a distant member would have to be kept out of every quorum rule. The publishers' stream already sends only committed
+entries at the reader's pace, so it moved into the replication library, and every replica serves it on its replication port, FIX shards included.
+
+| Question | Options | Choice |
+|---|---|---|
+| Compression | The connection's LZ4 runs on the event loop and skips frames over 60,000 bytes. Zstandard level 1 gives 1.48 on stored journals, at 196 MB/s, which is 0.7 ms a batch | Zstandard on a worker, one batch in flight, every 10 ms |
+| What a backup copies | Only the journal, which the restore must replay whole; or replay it while backing up, with a replica's memory; or also copy a snapshot and the output log up to it | The last. The backup host needs no state machine |
+| What a standby copies | As a backup, about 60 bytes a message; or the journal alone, 20 to 26, and derive the rest | The last. Its directory is then a replica's, and a promotion is a restart |
+
+## The cut
+
+A shard that has a report which its partition lacks halts that partition, so the shards' copies stop first. The first idea was to stop each partition at the committed position that its source reports. That is
+wrong: a backup replica can know of a commit before the primary does, so no single replica's position covers what a shard has seen. Any committed entry is in two of three journals, so the backup asks two replicas for
+their ends, committed or not, and follows until it has passed the higher one or reached a later epoch.
+
+The partitions are then a few milliseconds ahead of the shards. In the first system test, 6 reports concerned orders that the shard had never journaled. The shard already handled that for a lost journal, so a
+restore sets the same flags. An exact cut would have to parse both journals, and a standby could not have one without going back.
+
+FIX sequence numbers cannot continue after a loss, since the member may have received numbers that would be assigned again, and would silently skip the News. Jumping ahead needs gaps in the message store.
+So the session requires a reset, and the Logout says why.
+
+## Recovery numbers
+
+Two restores of one backup cannot know of each other, nor of a recovery in the lost entries. So the number is at least the day's age in units of 10 s, measured from the journal's first entry, which all copies share.
+Midnight of the trading date was rejected, because that date can be ahead of the clock. The field has 16 bits, so the clock's part ends after three days.
+
+## Promotion
+
+The first design of a planned switch had two stages: stop the gateways and FIX ports, let the standby drain, then stop the replicas. It needed every gateway's cooperation, and cancel on disconnect kept appending
+entries. Instead everything stops at once, by one stored role, and the command copies the rest of the most advanced old journal, as an election would have chosen it.
+
+At first the command gave the old site 3 s, and went on with two replicas of each set. On an overloaded machine that turned a planned switch into one that canceled every order. It now needs all
+three unless the operator states that the site is fenced.
+
+The role is in the published configuration, so a node that was down learns it like any other change. The fork is appended by a request to the fenced replica, and not at its next start from the
+configuration: a replica that later lost its disk would have appended it again at position 0.
+
+The old site rejoins by the standby's own rule, mirroring a site of a higher generation, so there is no command for it. It keeps its data if the successor has its last entry.
+
+Not built: halting a replaced site when a member shows its successor's token. A site that reaches members but not its successor relies on the operator's fence.
+
+## Measurements
+
+One partition at a steady 300,000 messages/s, on 12 CPUs of a 32-core virtual machine whose other half was saturated. The standby had 4 more, over loopback. Runs of 12 s alternated.
+
+| | Without a standby | With one |
+|---|---|---|
+| Median latency, ms | 4.4, 3.7, 1.4 | 5.1, 1.4, 2.9 |
+| Cancels' p99, ms | 53, 20, 73 | 24, 10, 42 |
+| Busy | 7.2%, 2.5%, 1.5% | 5.3%, 0.4%, 5.3% |
+| Lag, median and maximum of 50 samples, ms | | 28 and 46, 24 and 41, 28 and 40 |
+
+The noise hides any cost below a factor of two, so these runs do not show that it is under 5%. With 40 ms round trips in simulated time, the lag stays under 100 ms.
+A backup of 525 MB of journal under that load took 17 s and 372 MB.
+
+One promotion after 637 MB of journal took 35 s: 10 s waiting for a snapshot in progress to end, 7 s of warm-up, and 11 s replaying from the last snapshot, or from the start on a replica that had none yet.
+The wait could be shorter, but it also keeps a stalled journal write from landing behind the fork. Handing the standby's state machine to the new replica would save the replay, and warming up as a standby the rest.

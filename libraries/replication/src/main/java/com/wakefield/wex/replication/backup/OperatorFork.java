@@ -1,0 +1,79 @@
+package com.wakefield.wex.replication.backup;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.protocol.ControlInputs;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.Recoveries;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.FixRestoreInputEncoder;
+import com.wakefield.wex.replication.DataDirectory;
+import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.transport.Disk;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The entry with which a restore or a promotion continues a copy of a journal. It starts a recovery with the market
+ * halted, and the cold election that follows starts a new history.
+ *
+ * @param recoveryNumber see {@link #chooseRecoveryNumber}
+ * @param lossless whether the copies are known to have every committed entry, so that FIX sessions can continue
+ */
+public record OperatorFork(
+        int recoveryNumber,
+        boolean keepsOpenOrders,
+        boolean lossless,
+        long commandId,
+        String operatorName,
+        String commandText) {
+    /** No recovery, restore or promotion is followed by another sooner. */
+    private static final long RECOVERY_NUMBER_INTERVAL_NS = SECONDS.toNanos(10);
+
+    /** Leaves half of a {@code RecoveryInput}'s 16 bits to later recoveries. The clock reaches it after three days. */
+    private static final int MAX_CLOCK_RECOVERY_NUMBER = 30_000;
+
+    /**
+     * Returns a recovery number above those in {@code cuts} and {@code usedNumber}. The lost entries may have had
+     * recoveries too, and so may another copy. So it also grows with the age of the day, faster than they can occur.
+     */
+    public static int chooseRecoveryNumber(List<JournalCut> cuts, int usedNumber, long wallClockNs) {
+        long dayStartNs = cuts.stream()
+                .filter(cut -> cut.endPosition() > 0)
+                .mapToLong(JournalCut::firstEntryNs)
+                .min()
+                .orElse(wallClockNs);
+        long clockNumber =
+                Math.min(MAX_CLOCK_RECOVERY_NUMBER, (wallClockNs - dayStartNs) / RECOVERY_NUMBER_INTERVAL_NS);
+        return 1
+                + cuts.stream()
+                        .mapToInt(cut -> Recoveries.getRecoveryNumber(cut.lastEpoch()))
+                        .reduce(Math.max(usedNumber, (int) clockNumber), Math::max);
+    }
+
+    /** Appends this fork to the journal on {@code disk}, which is the data directory of the stopped {@code node}. */
+    public void appendToJournal(Disk disk, LogSizes sizes, ClusterConfig config, NodeConfig node, long wallClockNs) {
+        List<DirectBuffer> inputs =
+                node.kind() == NodeKind.FIX_GATEWAY ? listShardInputs() : listPartitionInputs(config);
+        ByteBuffer frames = ByteBuffer.allocate(
+                inputs.stream().mapToInt(DirectBuffer::capacity).sum());
+        inputs.forEach(input -> input.getBytes(0, frames, input.capacity()));
+        DataDirectory.startOperatorHistory(disk, sizes, recoveryNumber, wallClockNs, new UnsafeBuffer(frames));
+    }
+
+    private List<DirectBuffer> listShardInputs() {
+        return lossless ? List.of() : List.of(Frame.allocate(new FixRestoreInputEncoder()));
+    }
+
+    private List<DirectBuffer> listPartitionInputs(ClusterConfig config) {
+        return List.of(
+                ControlInputs.encodeHalt(Symbols.ALL, true),
+                ControlInputs.encodeRecovery(config.getFirstRecoveryNumber() + recoveryNumber, keepsOpenOrders),
+                ControlInputs.encodeAudit(commandId, operatorName, commandText));
+    }
+}
