@@ -21,6 +21,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [order-path-latency](order-path-latency.md) | The changes that let one machine carry the surge, in the order in which they were tried |
 | [one-partition](one-partition.md) | One partition at 1.5 million messages a second, against Aeron Cluster |
 | [order-age](order-age.md) | Measuring an order's whole wait, stopping at a stall, and sharing the window |
+| [two-order-limits](two-order-limits.md) | A queue limit on running clocks, and a deadline for everything else |
 | [network-cuts](network-cuts.md) | Reaching a primary through its backups, and when to ask members to move |
 | [write-pacing](write-pacing.md) | Packet budgets and compression on virtual networks |
 | [message-versions](message-versions.md) | Optional fields without a longer frame header |

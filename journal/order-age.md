@@ -1,5 +1,7 @@
 # The age of an order
 
+[Two limits](two-order-limits.md) have since replaced the single estimated wait and its path delays.
+
 The 5 ms limit covered only the time for which a gateway held an order. With both backups paused for 1 s at 20,000 orders/s, 6,070 orders were
 accepted up to 1 s late, and nothing measured a wait in a socket or in a resent window. Four limits counted inputs; none looked at their age.
 

@@ -1,6 +1,6 @@
 # Bug 10: Orders are accepted late when both backups stall
 
-Status: open.
+Status: a [stated limit](../../docs/guarantees.md#limits).
 
 **Found by.** A limit that was documented after a failing run; an independent tester reproduced it.
 
@@ -16,7 +16,6 @@ saved it, applied it and reported its fill through another gateway, with only it
 so `BUSY` or a later entry that voids the order could contradict a reported fill. A further round before matching only moves the same doubt
 to that round's message.
 
-**Test.** `OrderAgeTest.shouldNoticeStalledBackupsAsSoonAfterAnIdlePeriod` passes.
-`shouldRefuseAnOrderThatWasSequencedJustAsBothBackupsStalled` is an expected failure.
+**Test.** `OrderAgeTest.shouldNoticeStalledBackupsAsSoonAfterAnIdlePeriod` and `DeadlineTest.shouldLetOnlyTheFirstOrdersOfAStallOfBothBackupsWaitItOut`, which asserts the bound.
 
 **Cost.** If the first sync after an idle period or an election is 5 ms slower than expected, the orders behind it get `BUSY`.

@@ -1,6 +1,6 @@
 # Bug 22: checks are weaker than the promises
 
-Status: open for a few late orders, which are counted but leave the result clean.
+Status: fixed.
 
 **Found by.** The [fourth review](../check-reviews.md#fourth-review) of changed checks.
 
@@ -50,13 +50,10 @@ The 250 ms are not derived from a measurement, because none that the generator h
 gateway's own wait, which is what the check must find. The host's retransmission counter names no connection, and misses a queue in the network.
 Only the kernel's timestamps of acknowledged segments could, which needs native calls. So they now only separate a violation from an undecided order.
 
-**What remains.** Up to 100 or 1% of the orders can be up to 255 ms late in a clean check, on loopback only within the generator's own lag. A limit of 0 is simple, but a client cannot
-tell such an order from a retransmission. One lost packet would then give exit status 3 for a run that fbfc45e passes, as would one pause of a crowded host. `--max-transit-ms 5` removes the allowance for
-retransmissions. For the same reason `ChaosIT` still accepts `INCONCLUSIVE`: it cannot prevent a pause of its machine.
-`SequencingDelayTest.shouldGiveNoVerdictOnOneOrderThatWasLate` is an expected failure.
+**The last excuses.** That left up to 100 or 1% of the orders up to 255 ms late in a clean check. With the [two limits](../two-order-limits.md), the client library states each order's deadline, which holds whatever
+delays the order. The history records it, one later order is a violation, and no check is inconclusive. Only a FIX order whose arrival is unknown stays untimed, and is counted.
 
-**Test.** `FeedPromisesTest` (`shouldGiveNoVerdict...`), `ChaosIT`, `CheckAllowanceIT`, `FirstOrderIT`, `SenderSettingsTest`, and in `SequencingDelayTest`:
-`shouldTimeAFixOrderToTheMillisecond`, `shouldNotPassManyLateOrdersBecauseTheGeneratorLags` and `shouldCountAnOrderThatARetransmissionMayExplain`.
+**Test.** `ChaosIT`, which now requires a clean check, `CheckAllowanceIT`, `FirstOrderIT`, and in `SequencingDelayTest`: `shouldNotExcuseOneLateOrderBecauseTheGeneratorLags` and
+`shouldJudgeAnOrderByTheDeadlineThatItStatesEvenBehindABacklog`.
 
-**Cost.** A run on a crowded host, or on a network that delays over 1% of the orders by 10 ms, can exit with 3 where it passed. `--max-transit-ms 250` gives the
-released limit. `ChaosIT` accepts that status, as it accepted those runs before.
+**Cost.** An earlier release's history that was clean only through the generator's lag now fails.

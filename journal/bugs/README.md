@@ -11,9 +11,9 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [5](005-damaged-unsaved-entry.md) | fixed | A damaged unsaved entry stops a replica |
 | [6](006-saturated-gateway.md) | open | A starved gateway changes links, and one session can collapse it |
 | [7](007-fix-orders-wait-for-all-partitions.md) | fixed | FIX orders in flight at a failover wait for every partition |
-| [8](008-fix-resend-age.md) | open | The wait of a FIX order is understated |
+| [8](008-fix-resend-age.md) | fixed | The wait of a FIX order is understated |
 | [9](009-starved-primary-hides-wait.md) | fixed | On starved CPUs, queuedUs misses part of the wait |
-| [10](010-orders-in-a-stall.md) | open | Orders are accepted late when both backups stall |
+| [10](010-orders-in-a-stall.md) | a stated limit | Orders are accepted late when both backups stall |
 | [11](011-fix-mass-cancel-side.md) | fixed | A FIX mass cancel with a Side is refused |
 | [12](012-mass-cancel-after-many-logins.md) | fixed | A mass cancel that is retried after more than 63 logins leaves orders open |
 | [13](013-fix-reset-and-lost-clordids.md) | fixed, with limits for ClOrdIDs that no running node has | A FIX reset discards answers, and a halted shard forgets ClOrdIDs |
@@ -25,7 +25,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [19](019-all-publishers-restart.md) | open | When all publishers of a partition restart, books are stale for seconds |
 | [20](020-rounds-by-account.md) | fixed | One account with many intervals delays a relay's other subscribers |
 | [21](021-flood-makes-others-busy.md) | open for FIX | One flooding session gives other members BUSY |
-| [22](022-lenient-checks.md) | open for a few late orders, which are counted but leave the result clean | Checks are weaker than the promises |
+| [22](022-lenient-checks.md) | fixed | Checks are weaker than the promises |
 | [23](023-day-begins-twice.md) | fixed | An overlapping `next-day` begins the day again |
 | [24](024-old-day-returns.md) | fixed | A change that overlaps `next-day` puts the old day back |
 | [25](025-refused-edit-is-published.md) | fixed | A restart publishes a refused edit |
@@ -287,7 +287,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [356](356-copy-without-its-own-id.md) | fixed, up to a stated limit | The directory ID does not reveal every copy of the cluster |
 | [357](357-removed-partition-without-publishers.md) | fixed | Removing a partition whose publishers are down leaves its ITCH session without an end |
 | [358](358-owner-rejected-in-an-outage.md) | fixed | In an outage, a replaced host's login ends the session's owner |
-| [359](359-stale-path-delay.md) | open for a pause of the gateway just before its write | An order is accepted after about 20 ms with a small `queuedUs` |
+| [359](359-stale-path-delay.md) | fixed | An order is accepted after about 20 ms with a small `queuedUs` |
 | [360](360-resend-after-lost-journals.md) | fixed | After a halted shard's restart, a resend of that day gets a Reject |
 | [361](361-recovery-voids-the-backup.md) | fixed | After a restore and one more election, a recovery voids the backup too |
 | [362](362-recovery-hides-the-loss.md) | fixed | A recovery misses a loss whose epoch numbers were used again |
@@ -337,3 +337,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [411](411-idle-reader-delays-next-day.md) | fixed | A connected member that reads nothing delays next-day by minutes |
 | [412](412-restart-stops-a-healthy-node.md) | fixed | `wex admin restart` stops a node that cannot start again |
 | [413](413-start-waits-for-a-refused-election.md) | fixed | `cluster start` prints "recovering" until its timeout after a restore |
+| [402](402-orders-behind-a-congestion-window.md) | fixed | A surge without faults has a few late orders |
+| [403](403-fix-cancel-wait.md) | fixed | A FIX cancel reports the wait since its session's last order |
+| [404](404-backdated-entry.md) | fixed | An entry is backdated over a pause of the primary |
+| [415](415-late-acknowledgements-in-an-overload.md) | open | In an overload, acknowledgements are more than 5 ms later |

@@ -49,6 +49,10 @@ test=gateway.DeadlineTest#shouldForwardToASilentPrimaryUntilTheOldestInputIsPast
   define_mutation take-a-silent-primary-for-a-queue InputWindow \
   '<= limits.getMaxDelayNs()' \
   '<= OrderLimits.MAX_QUEUED_NS'
+test=gateway.OverloadDelayTest#shouldSequenceAcceptedOrdersAtMostTheQueueLimitLater \
+  define_mutation forget-the-wait-at-the-gateway InputWindow \
+  'Requests.toQueuedUs(waitNs)' \
+  '0'
 test=gateway.QueueLimitTest#shouldAddTheWaitsOfAllStages \
   define_mutation ignore-the-wait-that-a-member-states RequestRouter \
   'setLimits(message.queuedUs(),' 'setLimits(0,'

@@ -21,13 +21,16 @@ test=gateway.QueueLimitTest#shouldRefuseOnlyTheOldOrdersFromTheSocketOfAPausedPr
   define_mutation ignore-the-deadline-at-the-primary InputBatch \
   'queuedNs = limits.computeQueuedNs(queuedNs, deadlineNs);' \
   ''
+test=gateway.OverloadDelayTest#shouldSequenceAcceptedOrdersAtMostTheQueueLimitLater \
+  define_mutation ignore-the-wait-in-the-primarys-socket InputReceiver \
+  'Math.max(socketArrivalNs - upstreamQueuedNs, sentNs)' \
+  'Long.MAX_VALUE'
 test=ReplicationScenarioTest#shouldExpireAnOrderOfAGatewayThatHasNotHeardOfTheStall \
   define_mutation sequence-orders-in-a-stall InputBatch \
-  'backlogDelayNs = backlog.getDelayNs();' \
-  'backlogDelayNs = 0;'
+  '|| isStalled' ''
 test=gateway.QueueLimitTest#shouldRefuseAtOnceAtAnIdleGatewayWhileTheEntryOfAnotherIsOverdue \
   define_mutation ignore-an-overdue-entry BacklogMonitor \
-  'entries.isOverdue(runningNs) ||' \
+  'entries.isOverdue(loop.getRunningClock().getNowNs()) ||' \
   ''
 
 # Cut links

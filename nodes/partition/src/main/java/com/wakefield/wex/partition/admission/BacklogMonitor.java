@@ -42,16 +42,27 @@ public final class BacklogMonitor {
         if (replica.getAppliedPosition() == replica.getSavedPosition()) {
             matcherCaughtUpNs = runningNs;
         }
-        return entries.isOverdue(runningNs) || !hasBackup();
+        return isStalled();
     }
 
-    /** Returns how much older the oldest unmatched entry is than on an idle partition. A new order waits as long. */
-    long getDelayNs() {
-        return entries.getQueueDelayNs(loop.getRunningClock().getNowNs());
+    /** Returns for how long the matcher has been behind, beyond what is usual. A new order waits about as long. */
+    long getMatcherDelayNs() {
+        long runningNs = loop.getRunningClock().getNowNs();
+        return replica.getAppliedPosition() == replica.getSavedPosition()
+                ? 0
+                : Math.min(entries.getQueueDelayNs(runningNs), runningNs - matcherCaughtUpNs);
+    }
+
+    /**
+     * Returns whether no order is admitted: the oldest unmatched entry is overdue, or no backup can make the second
+     * copy.
+     */
+    boolean isStalled() {
+        return entries.isOverdue(loop.getRunningClock().getNowNs()) || !hasBackup();
     }
 
     /** Returns whether a backup can make the second copy. */
-    boolean hasBackup() {
+    private boolean hasBackup() {
         return replica.hasBackup();
     }
 }

@@ -49,11 +49,11 @@ public final class InputBatch {
 
     /** Completes each order's {@code queuedUs} at the event loop's time, and marks those that exceed a limit. */
     public void applyLimits() {
-        long backlogDelayNs = backlog.getDelayNs();
-        boolean hasBackup = backlog.hasBackup();
+        long backlogDelayNs = backlog.getMatcherDelayNs();
+        boolean isStalled = backlog.isStalled();
         for (int index = 0; index < size; index++) {
             if (getInput(index).getType() == OrderInputDecoder.TEMPLATE_ID) {
-                applyLimits(offsets[index] + Frame.HEADER_LENGTH, waitStartsNs[index], backlogDelayNs, hasBackup);
+                applyLimits(offsets[index] + Frame.HEADER_LENGTH, waitStartsNs[index], backlogDelayNs, isStalled);
             }
         }
     }
@@ -67,7 +67,7 @@ public final class InputBatch {
         size = 0;
     }
 
-    private void applyLimits(int offset, long waitStartNs, long backlogDelayNs, boolean hasBackup) {
+    private void applyLimits(int offset, long waitStartNs, long backlogDelayNs, boolean isStalled) {
         orderDecoder.wrap(buffer, offset, OrderInputDecoder.BLOCK_LENGTH, ProtocolVersion.CURRENT);
         long queuedNs =
                 limits.measureWaitNs(MICROSECONDS.toNanos(orderDecoder.queuedUs()), waitStartNs) + backlogDelayNs;
@@ -75,7 +75,7 @@ public final class InputBatch {
         if (deadlineNs != OrderLimits.NO_DEADLINE) {
             queuedNs = limits.computeQueuedNs(queuedNs, deadlineNs);
         }
-        boolean isExpired = (queuedNs > OrderLimits.MAX_QUEUED_NS || !hasBackup)
+        boolean isExpired = (queuedNs > OrderLimits.MAX_QUEUED_NS || isStalled)
                 && !Requests.isCancel(orderDecoder.request().action());
         if (isExpired) {
             limits.recordRefusal(deadlineNs);

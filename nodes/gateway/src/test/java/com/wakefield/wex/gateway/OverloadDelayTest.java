@@ -1,0 +1,125 @@
+package com.wakefield.wex.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.config.ClusterSettings;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.gateway.TimedMember.Answer;
+import com.wakefield.wex.partition.ReplicaNode;
+import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.testsupport.ExpectedFailure;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.agrona.collections.MutableLong;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * The transit allowance hides no queue. Members time their accepted orders, on an idle and on an overloaded exchange.
+ */
+class OverloadDelayTest {
+    private static final int SESSION_COUNT = 4;
+
+    /** About what each bottleneck can handle. */
+    private static final int CAPACITY_PER_MS = 1_000;
+
+    private static final long STEP_NS = 100_000;
+
+    private enum Bottleneck {
+        GATEWAY,
+        SEQUENCER,
+        MATCHER
+    }
+
+    @AutoClose
+    private final TestExchange exchange = new TestExchange(
+            SESSION_COUNT,
+            TestExchange.createSettings(ClusterSettings.DEFAULTS.transitAllowanceMs()),
+            GatewayNode.MAX_TOTAL_BUFFERED_BYTES,
+            new LogSizes(16 << 20, 8 << 20));
+
+    private final List<TimedMember> members = IntStream.rangeClosed(1, SESSION_COUNT)
+            .mapToObj(session -> new TimedMember(exchange, session))
+            .toList();
+
+    @ParameterizedTest
+    @CsvSource({
+        "GATEWAY, 1.2", "GATEWAY, 2", "GATEWAY, 10",
+        "SEQUENCER, 1.2", "SEQUENCER, 2", "SEQUENCER, 10",
+        "MATCHER, 1.2", "MATCHER, 2", "MATCHER, 10"
+    })
+    void shouldSequenceAcceptedOrdersAtMostTheQueueLimitLater(Bottleneck bottleneck, double loadFactor) {
+        checkAddedDelay(bottleneck, loadFactor, Answer::sequencingDelayNs);
+    }
+
+    @Test
+    @ExpectedFailure(bug = 415, message = "the added delay")
+    void shouldAcknowledgeAcceptedOrdersAtMostTheQueueLimitLater() {
+        checkAddedDelay(Bottleneck.MATCHER, 2, Answer::answerDelayNs);
+    }
+
+    private void checkAddedDelay(Bottleneck bottleneck, double loadFactor, ToLongFunction<Answer> delay) {
+        limitCapacity(bottleneck);
+        List<Answer> idleAnswers = sendOrders(0.01, 500);
+
+        List<Answer> answers = sendOrders(loadFactor, 100);
+
+        List<Answer> accepted = answers.stream().filter(Answer::isAccepted).toList();
+        assertThat(idleAnswers).allMatch(Answer::isAccepted);
+        assertThat(accepted.size()).isBetween(CAPACITY_PER_MS, answers.size() - 1);
+        assertThat(computeP99(accepted, delay) - computeP99(idleAnswers, delay))
+                .as("the added delay at p99, in ns")
+                .isLessThanOrEqualTo(MILLISECONDS.toNanos(5));
+    }
+
+    private void limitCapacity(Bottleneck bottleneck) {
+        exchange.getConfig()
+                .getReplicas(0)
+                .forEach(node -> exchange.getProcess(node).enableWriteDelay());
+        exchange.getProcess(exchange.getGateway(0)).enableWriteDelay();
+
+        switch (bottleneck) {
+            case GATEWAY -> exchange.getProcess(exchange.getGateway(0)).setReadCostNsPerByte(5);
+            case SEQUENCER -> exchange.getProcess(exchange.getPrimary(0)).setReadCostNsPerByte(12);
+            case MATCHER -> exchange.getReplicas(0).forEach(this::chargeForMatching);
+        }
+    }
+
+    /** An order takes about 14 bytes of the journal. */
+    private void chargeForMatching(NodeConfig node) {
+        SimulatedProcess process = exchange.getProcess(node);
+        Replica<?> replica = ((ReplicaNode) exchange.getNode(node)).getReplica();
+        MutableLong chargedPosition = new MutableLong(replica.getAppliedPosition());
+        process.getLoop().addAgent(nowNs -> {
+            long costNs = 60 * (replica.getAppliedPosition() - chargedPosition.get());
+            chargedPosition.set(replica.getAppliedPosition());
+            for (; costNs > 0; costNs -= STEP_NS) {
+                process.chargeCpuTime(Math.min(costNs, STEP_NS));
+                process.getLoop().refreshTime();
+            }
+            return 0;
+        });
+    }
+
+    private List<Answer> sendOrders(double loadFactor, int durationMs) {
+        long sentCount = 0;
+        for (long elapsedNs = 0; elapsedNs < MILLISECONDS.toNanos(durationMs); elapsedNs += STEP_NS) {
+            for (; sentCount < loadFactor * CAPACITY_PER_MS * elapsedNs / MILLISECONDS.toNanos(1); sentCount++) {
+                members.get((int) (sentCount % SESSION_COUNT)).sendOrder();
+            }
+            exchange.getSimulation().runFor(Duration.ofNanos(STEP_NS));
+        }
+        return members.stream().flatMap(member -> member.takeAnswers().stream()).toList();
+    }
+
+    private static long computeP99(List<Answer> answers, ToLongFunction<Answer> delay) {
+        return answers.stream().mapToLong(delay).sorted().toArray()[answers.size() * 99 / 100];
+    }
+}
