@@ -71,7 +71,7 @@ abstract class ScriptedScenario {
                 false,
                 ClusterSettings.DEFAULTS.feedIntervalMs(),
                 ClusterSettings.DEFAULTS.timeZone(),
-                ClusterSettings.DEFAULTS.transitAllowanceMs(),
+                0,
                 ClusterSettings.DEFAULTS.auctionCollarPercent(),
                 ClusterSettings.DEFAULTS.auctionExtensionSeconds());
         LogSizes logSizes = new LogSizes(16_384, RunParameters.MIN_CACHE_LENGTH);
