@@ -340,4 +340,5 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [402](402-orders-behind-a-congestion-window.md) | fixed | A surge without faults has a few late orders |
 | [403](403-fix-cancel-wait.md) | fixed | A FIX cancel reports the wait since its session's last order |
 | [404](404-backdated-entry.md) | fixed | An entry is backdated over a pause of the primary |
+| [414](414-order-without-a-backup.md) | fixed | An idle primary sequences an order 100 ms after both backups died |
 | [415](415-late-acknowledgements-in-an-overload.md) | open | In an overload, acknowledgements are more than 5 ms later |

@@ -25,6 +25,10 @@ test=gateway.OverloadDelayTest#shouldSequenceAcceptedOrdersAtMostTheQueueLimitLa
   define_mutation ignore-the-wait-in-the-primarys-socket InputReceiver \
   'Math.max(socketArrivalNs - upstreamQueuedNs, sentNs)' \
   'Long.MAX_VALUE'
+test=gateway.DeadlineTest#shouldRefuseAnOrderOnAnIdlePartitionWhoseBackupsAreSilent \
+  define_mutation admit-orders-while-the-backups-are-silent BacklogMonitor \
+  '<= limits.getMaxDelayNs()' \
+  '< Long.MAX_VALUE'
 test=ReplicationScenarioTest#shouldExpireAnOrderOfAGatewayThatHasNotHeardOfTheStall \
   define_mutation sequence-orders-in-a-stall InputBatch \
   '|| isStalled' ''

@@ -89,15 +89,11 @@
     <field name="epoch" id="1" type="int64"/>
     <field name="storedPosition" id="2" type="int64" description="The end of the primary's own copy."/>
     <field name="savedPosition" id="3" type="int64"/>
-    <field name="sentNs" id="4" type="OptionalInt64" sinceVersion="3" description="On the primary's monotonic clock."/>
   </sbe:message>
 
   <sbe:message name="AppendAck" id="76" description="Sent only by a backup that counts as a copy.">
     <field name="epoch" id="1" type="int64"/>
     <field name="storedPosition" id="2" type="int64"/>
-    <field name="echoedNs" id="3" type="OptionalInt64" sinceVersion="3" description="Of the oldest Append that is newly acknowledged."/>
-    <field name="heldNs" id="4" type="OptionalInt64" sinceVersion="3" description="Since that Append reached the socket."/>
-    <field name="syncNs" id="5" type="OptionalInt64" sinceVersion="3" description="The duration of the last sync, if it counts."/>
   </sbe:message>
 
   <sbe:message name="SnapshotRequest" id="77">

@@ -36,7 +36,6 @@ final class BackupRole {
     private final Consumer<String> haltAction;
     private final AppendDecoder appendDecoder = new AppendDecoder();
     private final AppendAckEncoder ackEncoder = new AppendAckEncoder();
-    private final AppendTimes appendTimes = new AppendTimes();
 
     private @Nullable Peer primary;
     private boolean reconciled;
@@ -80,7 +79,7 @@ final class BackupRole {
         primaryStoredPosition = 0;
         primarySavedPosition = 0;
         acknowledgedPosition = 0;
-        appendTimes.clear();
+
         snapshotTransfer.cancelDownload();
     }
 
@@ -157,12 +156,6 @@ final class BackupRole {
                 LOG.warn("the disk is too slow; pausing replication at position {}", journal.getEndPosition());
                 awaitDisk();
             }
-            if (!state.isRecovering()) {
-                appendTimes.onAppend(
-                        journal.getEndPosition(),
-                        append.sentNs(),
-                        peer.getConnection().getArrivalNs());
-            }
         }
     }
 
@@ -228,12 +221,7 @@ final class BackupRole {
     private void acknowledge(Peer peer, long storedPosition) {
         if (storedPosition > acknowledgedPosition) {
             acknowledgedPosition = storedPosition;
-            peer.getConnection()
-                    .append(ackEncoder)
-                    .epoch(state.getEpoch())
-                    .storedPosition(storedPosition)
-                    .syncNs(storage.getSyncer().getRequiredSyncNs());
-            appendTimes.fillAck(ackEncoder, storedPosition, loop.refreshTime());
+            peer.getConnection().append(ackEncoder).epoch(state.getEpoch()).storedPosition(storedPosition);
             peer.getConnection().flushUnlessPaced();
         }
         // An entry of the current epoch in both this journal and another is saved, before the primary knows it.

@@ -28,16 +28,13 @@ final class EntryClock {
         this.wallClockOffsetNs = measureOffsetNs();
     }
 
-    /**
-     * Returns the timestamp of an entry that was completed {@code ageNs} before the event loop's time, after one with
-     * {@code previousTimestampNs}.
-     */
-    long getTimestampNs(long ageNs, long previousTimestampNs) {
+    /** Returns the event loop's time as the timestamp of the entry after one with {@code previousTimestampNs}. */
+    long getTimestampNs(long previousTimestampNs) {
         long offsetNs = measureOffsetNs();
         logStep(offsetNs - wallClockOffsetNs);
         long wallClockNs = loop.getClock().getMonotonicNs() + offsetNs;
         if (previousTimestampNs - wallClockNs <= MAX_HIDDEN_STEP_NS) {
-            return Math.max(loop.getNowNs() + offsetNs - ageNs, previousTimestampNs);
+            return Math.max(loop.getNowNs() + offsetNs, previousTimestampNs);
         }
         LOG.warn(
                 "timestamps go back by {} ms, to the wall clock of this primary",

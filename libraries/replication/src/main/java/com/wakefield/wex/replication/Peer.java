@@ -141,6 +141,11 @@ final class Peer {
         return hasAnswered() && nowNs - getConnection().getLastFrameNs() < getTimeoutNs() + options.pauseToleranceNs();
     }
 
+    /** Returns when the next message of a peer that {@link #isConnected} should arrive at the latest. */
+    long getHeartbeatDueNs() {
+        return getConnection().getLastFrameNs() + options.getHeartbeatIntervalNs();
+    }
+
     /** Returns whether this peer has echoed a status sent after {@code timeNs}, which tests both directions. */
     boolean hasEchoedSince(long timeNs) {
         return hasAnswered() && echoedNs > timeNs - options.pauseToleranceNs();

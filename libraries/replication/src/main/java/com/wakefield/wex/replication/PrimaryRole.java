@@ -117,15 +117,11 @@ final class PrimaryRole {
     }
 
     void sealEntry() {
-        sealEntry(0);
-    }
-
-    void sealEntry(long ageNs) {
         checkDisk();
         if (!state.isPrimary()) {
             return;
         }
-        journal.sealEntry(state.getEpoch(), entryClock.getTimestampNs(ageNs, journal.getLastTimestampNs()));
+        journal.sealEntry(state.getEpoch(), entryClock.getTimestampNs(journal.getLastTimestampNs()));
         checkDisk();
         if (timedPosition == 0) {
             timedPosition = journal.getEndPosition();
@@ -312,8 +308,7 @@ final class PrimaryRole {
             announcedSavedPosition = state.getSavedPosition();
             append.epoch(state.getEpoch())
                     .storedPosition(announcedStoredPosition)
-                    .savedPosition(state.getSavedPosition())
-                    .sentNs(loop.getNowNs());
+                    .savedPosition(state.getSavedPosition());
         }
     }
 }

@@ -243,12 +243,7 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
      * replica steps down instead, and discards the caller's further inputs as a crash would.
      */
     public void sealEntry() {
-        sealEntry(0);
-    }
-
-    /** Like {@link #sealEntry()}, with the timestamp of {@code ageNs} ago. */
-    public void sealEntry(long ageNs) {
-        protocol.sealEntry(ageNs);
+        protocol.sealEntry();
     }
 
     /** Reads the peers' input now, so that {@link #doWork} can apply an entry in the iteration that wrote it. */
@@ -316,13 +311,21 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
 
     /** Returns whether a recovered peer is responding. Without one, a primary can save nothing. */
     public boolean hasBackup() {
+        return getBackupHeartbeatDueNs() > 0;
+    }
+
+    /**
+     * Returns by when the next message of a recovered, responding peer should arrive, or 0 if there is no such peer.
+     */
+    public long getBackupHeartbeatDueNs() {
+        long dueNs = 0;
         for (int index = 0; index < peerSet.getPeers().size(); index++) {
             Peer peer = peerSet.getPeers().get(index);
             if (peer.isAlive(loop.getNowNs()) && !peer.hasRole(ReplicaRole.RECOVERING)) {
-                return true;
+                dueNs = Math.max(dueNs, peer.getHeartbeatDueNs());
             }
         }
-        return false;
+        return dueNs;
     }
 
     /** Returns the recent peak of the heartbeats' round trips to the nearer live peer, or 0 if none is alive. */

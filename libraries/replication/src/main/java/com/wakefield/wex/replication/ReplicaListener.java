@@ -1,7 +1,5 @@
 package com.wakefield.wex.replication;
 
-import com.wakefield.wex.protocol.codec.AppendAckDecoder;
-
 /** The node around a {@link Replica}. All calls are on the event loop. */
 public interface ReplicaListener {
     /**
@@ -12,9 +10,6 @@ public interface ReplicaListener {
 
     /** Returns whether a result of any entry after {@code position} has left this process. */
     boolean hasDeliveredResultsAfter(long position);
-
-    /** {@code ack} reached the socket at {@code arrivalNs}. {@code ownSyncNs} is this replica's value of its syncNs. */
-    default void onAppendAck(int peerIndex, AppendAckDecoder ack, long arrivalNs, long ownSyncNs) {}
 
     /**
      * Returns how well this node could serve as the primary, as an even number from 0 to 65,534. Each status tells the

@@ -127,8 +127,8 @@ final class ReplicaProtocol implements PeerSet.Handler {
         return draining;
     }
 
-    void sealEntry(long ageNs) {
-        primaryRole.sealEntry(ageNs);
+    void sealEntry() {
+        primaryRole.sealEntry();
     }
 
     void startHandover(IntPredicate successorFilter) {
@@ -246,14 +246,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
         Connection connection = peer.getConnection();
         switch (frame.getType()) {
             case AppendDecoder.TEMPLATE_ID -> backupRole.onAppend(peer, frame);
-            case AppendAckDecoder.TEMPLATE_ID -> {
-                primaryRole.onAppendAck(peer, frame.decode(ackDecoder));
-                listener.onAppendAck(
-                        peer.getIndex(),
-                        ackDecoder,
-                        connection.getArrivalNs(),
-                        storage.getSyncer().getRequiredSyncNs());
-            }
+            case AppendAckDecoder.TEMPLATE_ID -> primaryRole.onAppendAck(peer, frame.decode(ackDecoder));
             case PeerStatusDecoder.TEMPLATE_ID -> onStatus(peer, frame.decode(statusDecoder));
             case VoteRequestDecoder.TEMPLATE_ID -> election.onVoteRequest(peer, frame.decode(new VoteRequestDecoder()));
             case VoteResponseDecoder.TEMPLATE_ID ->

@@ -17,30 +17,30 @@ class EntryClockTest {
     @Test
     void shouldBeCurrentAgainOnceAClockThatWasHoursAheadIsCorrected() {
         process.getHost().adjustWallClock(HOURS.toNanos(8));
-        long futureTimestampNs = clock.getTimestampNs(0, wallClockNs);
+        long futureTimestampNs = clock.getTimestampNs(wallClockNs);
         process.getHost().adjustWallClock(-HOURS.toNanos(8));
 
         assertThat(futureTimestampNs).isEqualTo(wallClockNs + HOURS.toNanos(8));
-        assertThat(clock.getTimestampNs(0, futureTimestampNs)).isEqualTo(wallClockNs);
+        assertThat(clock.getTimestampNs(futureTimestampNs)).isEqualTo(wallClockNs);
     }
 
     @Test
-    void shouldNotDateAnEntryLaterBecauseOfAPauseSinceItsAgeWasMeasured() {
+    void shouldNotDateAnEntryLaterBecauseOfAPauseSinceItsInputsWereAdmitted() {
         process.pause();
         simulation.runFor(Duration.ofMillis(20));
 
-        assertThat(clock.getTimestampNs(1_000, 0)).isEqualTo(wallClockNs - 1_000);
+        assertThat(clock.getTimestampNs(0)).isEqualTo(wallClockNs);
     }
 
     @Test
     void shouldNotInheritTheWrongTimeOfAnEarlierPrimary() {
-        assertThat(clock.getTimestampNs(0, wallClockNs + HOURS.toNanos(8))).isEqualTo(wallClockNs);
+        assertThat(clock.getTimestampNs(wallClockNs + HOURS.toNanos(8))).isEqualTo(wallClockNs);
     }
 
     @Test
     void shouldHideTheSkewBetweenSynchronizedClocks() {
         long previousTimestampNs = wallClockNs + EntryClock.MAX_HIDDEN_STEP_NS;
 
-        assertThat(clock.getTimestampNs(0, previousTimestampNs)).isEqualTo(previousTimestampNs);
+        assertThat(clock.getTimestampNs(previousTimestampNs)).isEqualTo(previousTimestampNs);
     }
 }

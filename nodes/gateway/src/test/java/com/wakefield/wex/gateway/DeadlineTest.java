@@ -172,6 +172,25 @@ class DeadlineTest {
     }
 
     @Test
+    void shouldRefuseAnOrderOnAnIdlePartitionWhoseBackupsAreSilent() {
+        // Recent pauses lengthen the timeout after which a primary considers a backup dead.
+        exchange.pauseNodes(exchange.getBackups(0));
+        exchange.runForMs(150);
+        exchange.resumePartition(0);
+        exchange.runForMs(50);
+
+        exchange.pauseNodes(exchange.getBackups(0));
+        exchange.runForMs(45);
+        member.sendOrder();
+        exchange.runForMs(1_000);
+        exchange.resumePartition(0);
+
+        Answer answer = member.takeAnswers().get(0);
+        assertThat(answer.type()).isEqualTo(ReportType.BUSY);
+        assertThat(answer.answerDelayNs()).isLessThan(MILLISECONDS.toNanos(7));
+    }
+
+    @Test
     void shouldLetOnlyTheFirstOrdersOfAStallOfBothBackupsWaitItOut() {
         member.sendOrdersForMs(100);
         member.takeAnswers();

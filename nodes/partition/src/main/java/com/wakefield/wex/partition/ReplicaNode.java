@@ -71,7 +71,7 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
                 () -> new PartitionState(matcherExecutor),
                 new Listener());
         this.orderLimits = new OrderLimits(loop, config.settings().transitAllowanceMs());
-        BacklogMonitor backlog = new BacklogMonitor(loop, replica);
+        BacklogMonitor backlog = new BacklogMonitor(loop, replica, orderLimits);
         this.sequencer = new Sequencer(loop, replica, config, partition, new InputBatch(orderLimits, backlog));
         this.commandService = new CommandService(loop, replica, sequencer, config, partition);
         this.marketMonitor = new MarketMonitor(loop, replica);

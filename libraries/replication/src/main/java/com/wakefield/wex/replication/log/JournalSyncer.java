@@ -85,11 +85,6 @@ public final class JournalSyncer implements AutoCloseable {
         return syncBeforeAck ? getSyncedPosition() : journal.getWrittenPosition();
     }
 
-    /** Returns how long the last sync took, or 0 if {@link #getStoredPosition} does not wait for syncs. */
-    public long getRequiredSyncNs() {
-        return syncBeforeAck ? writer.getLastSyncDurationNs() : 0;
-    }
-
     /** Returns whether the whole journal is synced and no thread uses its end. Only then may the end be moved. */
     public boolean isIdle() {
         return !writer.isRunning() && !recording && getSyncedPosition() == journal.getEndPosition();

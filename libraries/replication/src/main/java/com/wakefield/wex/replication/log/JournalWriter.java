@@ -26,9 +26,8 @@ final class JournalWriter implements AutoCloseable {
     private volatile long writtenPosition;
     private volatile long syncedPosition;
     private volatile boolean running;
-    private volatile long lastSyncDurationNs;
+
     private long syncingPosition;
-    private long syncStartNs;
 
     /** Without {@code syncBeforeAck}, the event loop writes the entries, and each {@link #start} makes one sync. */
     JournalWriter(
@@ -48,10 +47,6 @@ final class JournalWriter implements AutoCloseable {
 
     long getSyncedPosition() {
         return syncedPosition;
-    }
-
-    long getLastSyncDurationNs() {
-        return lastSyncDurationNs;
     }
 
     boolean isRunning() {
@@ -111,14 +106,14 @@ final class JournalWriter implements AutoCloseable {
 
     private void syncEntries() {
         syncingPosition = writtenPosition;
-        syncStartNs = loop.getClock().getMonotonicNs();
+
         files.syncAppended(syncedPosition, syncingPosition);
         worker.execute(completionTask);
     }
 
     /** The event loop starts the thread again for an entry that it appends just after the comparison. */
     private void completeSync() {
-        lastSyncDurationNs = loop.getClock().getMonotonicNs() - syncStartNs;
+
         syncedPosition = syncingPosition;
         boolean hasMoreEntries = syncBeforeAck && endPosition > syncingPosition;
         running = hasMoreEntries;

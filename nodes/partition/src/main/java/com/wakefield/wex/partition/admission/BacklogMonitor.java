@@ -4,17 +4,20 @@ import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.QueueDelayController;
+import com.wakefield.wex.transport.timing.OrderLimits;
 
 /** Measures the queue behind a primary's sequencer: the entries that are journaled and not yet matched. */
 public final class BacklogMonitor {
     private final EventLoop loop;
     private final Replica<?> replica;
 
+    private final OrderLimits limits;
     private final QueueDelayController entries;
     private long endPosition;
     private long matcherCaughtUpNs;
 
-    public BacklogMonitor(EventLoop loop, Replica<?> replica) {
+    public BacklogMonitor(EventLoop loop, Replica<?> replica, OrderLimits limits) {
+        this.limits = limits;
         this.loop = loop;
         this.replica = replica;
 
@@ -61,8 +64,9 @@ public final class BacklogMonitor {
         return entries.isOverdue(loop.getRunningClock().getNowNs()) || !hasBackup();
     }
 
-    /** Returns whether a backup can make the second copy. */
+    /** Returns whether a backup can make the second copy: its next heartbeat is no later than an order may be. */
     private boolean hasBackup() {
-        return replica.hasBackup();
+        long dueNs = replica.getBackupHeartbeatDueNs();
+        return dueNs > 0 && loop.getRunningClock().measureSinceNs(dueNs) <= limits.getMaxDelayNs();
     }
 }
