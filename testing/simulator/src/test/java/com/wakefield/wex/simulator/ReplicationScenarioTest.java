@@ -6,6 +6,7 @@ import static com.wakefield.wex.protocol.codec.ReportType.CANCELED;
 import static com.wakefield.wex.protocol.codec.ReportType.FILLED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.replication.log.SegmentArchiver;
@@ -16,6 +17,7 @@ import com.wakefield.wex.transport.Node;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.MutableLong;
 import org.junit.jupiter.api.Test;
 
 class ReplicationScenarioTest extends ScriptedScenario {
@@ -113,13 +115,13 @@ class ReplicationScenarioTest extends ScriptedScenario {
         simulation.runUntil(() -> readChecksums(voter).size() > entryCount, SimulatedExchange.RECOVERY_TIMEOUT);
         blockLinks(List.of(primary), backups);
         simulation.runFor(ROUND_TRIP);
-        int acknowledgedEntryCount = readChecksums(voter).size();
+        long acknowledgedPosition = readEndPosition(voter);
 
         // The acknowledged batch is not saved, so the next primary removes it.
         electWithoutReplicating(secondCandidate, primary);
         simulation.getNetwork().heal();
         simulation.runFor(Duration.ofSeconds(1));
-        assertThat(readChecksums(primary)).hasSizeLessThan(acknowledgedEntryCount - 1);
+        assertThat(readEndPosition(primary)).isLessThan(acknowledgedPosition - LogRecord.MAX_LENGTH / 8);
         long savedPosition = cluster.getMonitor(0).getSavedPosition();
         electWithoutReplicating(primary, secondCandidate);
         blockLinks(List.of(primary), backups);
@@ -431,6 +433,13 @@ class ReplicationScenarioTest extends ScriptedScenario {
         RequestDecoder sellOrder = enterOrder(counterparty, Side.SELL);
         assertThat(getReportTypes(trader, buyOrder)).containsExactly(BUSY);
         assertThat(getReportTypes(counterparty, sellOrder)).containsExactly(ACCEPTED);
+    }
+
+    private long readEndPosition(ClusterNode replica) {
+        MutableLong endPosition = new MutableLong();
+        HistoryCheck.readJournal(
+                replica, cluster.getParameters().logSizes(), entry -> endPosition.set(entry.getEndPosition()));
+        return endPosition.get();
     }
 
     private List<Integer> readChecksums(ClusterNode replica) {
