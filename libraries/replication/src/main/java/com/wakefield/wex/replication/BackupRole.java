@@ -13,7 +13,6 @@ import com.wakefield.wex.protocol.codec.FollowResult;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.log.Journal;
 import com.wakefield.wex.replication.log.JournalEnd;
-import com.wakefield.wex.transport.EventLoop;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,7 +25,6 @@ import org.slf4j.LoggerFactory;
 final class BackupRole {
     private static final Logger LOG = LoggerFactory.getLogger(BackupRole.class);
 
-    private final EventLoop loop;
     private final ReplicaState state;
     private final PeerSet peerSet;
     private final Storage<?> storage;
@@ -47,7 +45,6 @@ final class BackupRole {
     private long acknowledgedPosition;
 
     BackupRole(
-            EventLoop loop,
             ReplicaState state,
             PeerSet peerSet,
             Storage<?> storage,
@@ -55,7 +52,6 @@ final class BackupRole {
             TruncationGuard truncationGuard,
             Consumer<String> haltAction) {
         this.truncationGuard = truncationGuard;
-        this.loop = loop;
         this.state = state;
         this.peerSet = peerSet;
         this.storage = storage;

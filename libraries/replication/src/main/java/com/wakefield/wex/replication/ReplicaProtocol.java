@@ -71,7 +71,6 @@ final class ReplicaProtocol implements PeerSet.Handler {
         primaryRole = new PrimaryRole(loop, state, peerSet, storage);
         snapshotTransfer = new SnapshotTransfer<>(loop, disk, storage, stopServing);
         backupRole = new BackupRole(
-                loop,
                 state,
                 peerSet,
                 storage,
