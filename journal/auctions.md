@@ -3,7 +3,7 @@
 ## Problem
 
 An opening can trade a million orders in one partition, yet no input may stop the other symbols for long, cancels are never refused, and a failover must change no fill.
-A plain order must not pay for any of it. All figures are from 16 CPUs of a 32-vCPU guest whose other CPUs were overloaded.
+A plain order must not pay for any of it. All figures are from 16 CPUs of an overloaded virtual machine.
 
 ## When an auction is sequenced
 

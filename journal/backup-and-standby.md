@@ -50,7 +50,7 @@ Not built: halting a replaced site when a member shows its successor's token. A 
 
 ## Measurements
 
-One partition at a steady 300,000 messages/s, on 12 CPUs of a 32-core virtual machine whose other half was saturated. The standby had 4 more, over loopback. Runs of 12 s alternated.
+One partition at a steady 300,000 messages/s, on 12 CPUs of a heavily loaded virtual machine. The standby had 4 more, over loopback. Runs of 12 s alternated.
 
 | | Without a standby | With one |
 |---|---|---|

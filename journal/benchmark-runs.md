@@ -301,3 +301,28 @@ Steal time is from `/proc/stat`, over the whole command; the pairs' vCPU waits w
 
 In the first pair, the first second had 12,940 of the unsynced run's 61,145 busy replies, and 7,470 of the synced run's 353,657. Most others came in
 bursts during the peak, of up to 16,283 and 91,974 per second. No run on host C or D had under 0.01% busy replies, and neither host was quiet.
+
+## The surge on five hosts
+
+A cell lists its runs in order. "Withheld" is the CPU time that the hypervisor withheld during a run.
+
+| Host | Version | p50, ms | p99, ms | Busy, % | Withheld, s |
+|---|---|---|---|---|---|
+| A, quiet | Synced | 3.7 | 7.2 | 0.013 | 5 |
+| A, quiet | Unsynced | | 3.4, 2.5 | 0.009, 0 | 6, 0.3 |
+| B, quiet | First release | 0.65, 1.34, 0.77 | 1.74, 4.11, 1.93 | under 0.01 | 1, 12, 2 |
+| C, contended | Unsynced | infinite, infinite, 15 | infinite | 76, 60, 38 | 1,554, 607, 591 |
+| C, contended | First release | infinite, 33, 19 | infinite | 60, 33, 22 | 1,144, 1,175, 569 |
+| D, lightly contended | Synced | 5.9 | infinite | 1.01 | 33 |
+| D, lightly contended | Unsynced | 1.9 | 4.7 | 0.18 | 20 |
+| D, contended | Synced | infinite | infinite | 50, 53 | 367, 400 |
+| D, contended | Unsynced | infinite, 19 | infinite | 58, 40 | 427, 390 |
+| E, contended at times, 20 s | Third release, synced | 4.9, 8.0, 4.1 | 14.1, infinite, 12.7 | 0.79, 27, 0.78 | 14, 106, 12 |
+| E, contended at times, 20 s | Synced | 6.1, 4.0, 6.9 | infinite, 10.2, infinite | 4.71, 0.13, 1.63 | 32, 11, 44 |
+
+"Synced" and "Unsynced" alone are the second release. Hosts C to E alternated their versions. Only D and E ran with the gateway's time slice per socket read; A and C predate it.
+The runs on A were not checked. The first release's first run on C missed the feed catch-up. The third release's three runs on E were inconclusive
+about old books without a stale mark, which the second release does not check ([bug 124](bugs/124-late-books-in-a-surge.md)). The others checked clean.
+On C to E, no request was unanswered and no cancel was refused. The third release has not run beside the first release on a quiet host.
+
+On a contended host, the second and third releases refuse more orders than the first, even at a tenth of the peak rate: their 5 ms limit covers an order's whole wait, so the host's scheduling delay becomes `BUSY`.

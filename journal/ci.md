@@ -14,7 +14,7 @@ to raise the fuzz timeout.
 
 Modules now build in parallel, and there is one system test per four cores instead of eight. Neither was measured alone.
 
-A whole run took 13.5 minutes on 14 cores that other work kept busy.
+At the time, a whole run took 13.5 minutes on 14 cores that other work kept busy.
 
 ## Failures by chance
 

@@ -111,3 +111,21 @@ host dropped packets while they reconnected. [check-reviews.md](check-reviews.md
 
 Still not built: a handover from a slow primary. A later reproduction on one machine suggests that the faster feed failover
 [made the feeds worse](feed-failover.md#the-faster-failover-caused-a-congestion-collapse).
+
+## Faults and feeds in the largest runs
+
+These are the first release's runs of [the rate decision](../docs/performance.md#the-rate-decision).
+
+The faults came at the peak: a backup frozen for 4 s; power loss on a gateway and then on the hot symbol's primary; power loss on
+an edge relay and, 4 s later, on a tier 2 relay; and a primary and a gateway cut off for 5 s. Members of the surviving gateways
+saw gaps of up to 0.23-0.31 s. Those of the failed gateways waited 0.7 s and about 2 s; the client library leaves a silent gateway
+after 2 s.
+
+**Two larger configurations missed the one-second feed catch-up.** They kept every other promise. In both, one host ran all
+subscribers of an edge relay, and the late ones were on hosts that dropped packets. The subscribers of all these runs failed over without
+[waiting for a retransmission](../docs/market-data.md#the-relay-tree); the library's wait has only been [measured on one machine](../docs/performance.md#congestion).
+
+| Subscribers | Edge relays | Result |
+|---|---|---|
+| 250,000 | 35, which is fewer than recommended | In each of three runs, the subscribers of two relays were late, with catch-up times of 1.2 to 5 s or more. Their reconnections add to the packet loss. Order p99 was 31, 108 and 27 ms |
+| 150,000, with the faults above | 31 | Subscribers of the lost relay took up to 1.5 s to catch up, and were up to 4.9 s stale |

@@ -32,3 +32,17 @@ A gateway cannot tell a paused partition from its own isolation, so it asks othe
 
 A later seed had two isolated gateways that confirmed each other, so a reply also says what the gateway has heard from others. If both are cut from the only working gateway too,
 they keep their members: that looks exactly like two dead machines, where moving would only disturb trading in other partitions.
+
+## The cases
+
+A gateway without a responsive primary asks all other gateways. The first row that applies decides:
+
+| Who responds | Conclusion |
+|---|---|
+| A gateway that reaches the partition, or knows of one that does | Cut off. A member that returns may stay for 1.5 s |
+| Every gateway | The partition is down, and nobody is disconnected |
+| Another partition's primary, which hears from none of the silent gateways; those refuse connections, or were silent before the outage | Presumably down. Nobody is disconnected |
+| Such a primary, and a replica of this partition | Presumably down. A member is disconnected if it has a request waiting for the partition |
+| Anything less | Presumably cut off. Every member is disconnected |
+
+In the last three cases, a client that forwards `GatewayQuery` stays logged in. For another client that returns, the stay doubles each time, up to 24 s, if any primary responds.

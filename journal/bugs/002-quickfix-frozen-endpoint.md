@@ -2,7 +2,7 @@
 
 Status: a limit for a frozen container; fixed for a frozen process, process group or event loop.
 
-**Found by.** A review of the documented limits against the brief.
+**Found by.** A review of the documented limits against the requirements.
 
 **Symptom.** With the shipped configuration and the first FIX node under SIGSTOP, the engine had not logged on after 90 s.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A review of the documented limits against the brief.
+**Found by.** A review of the documented limits against the requirements.
 
 **Symptom.** Orders that were lost with an order gateway had no answer while any other partition was down.
 

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A review of the documented limits against the brief.
+**Found by.** A review of the documented limits against the requirements.
 
 **Symptom.** A resent order was accepted 3 s late with QueuedMicros 268. With synced journals, a simulated stall of 3 ms showed as 1,793 µs,
 and orders were accepted after one of 7 ms. With backups 70 ms away and 50% jitter, an idle shard answered 1,227 of 2,000 orders with busy.

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** A review of the documented limits against the brief.
+**Found by.** A review of the documented limits against the requirements.
 
 **Symptom.** The request got ReasonCode 106, although cancels are never refused.
 

@@ -2,7 +2,7 @@
 
 Status: fixed, with the limits below.
 
-**Found by.** A review of the documented limits against the brief.
+**Found by.** A review of the documented limits against the requirements.
 
 **Symptom.** Acknowledgements and cancel reports that were in flight at a reset never arrived. After the restart of a halted shard, an
 earlier ClOrdID took effect again.

@@ -2,7 +2,7 @@
 
 Status: a limit.
 
-**Found by.** A review of the documented limits against the brief.
+**Found by.** A review of the documented limits against the requirements.
 
 **Symptom.** The orders were canceled up to 8 s after the grace period. Now a period of 5 s or more ends on time once the failure is
 noticed, which takes up to 3 s. A shorter one still lasts 5 s.
