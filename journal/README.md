@@ -87,6 +87,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [history-checker](history-checker.md) | Recording histories and comparing them with journals by digest |
 | [load-generator](load-generator.md) | Open-loop load, its cost per message, and replaying Nasdaq's orders |
 | [promise-check](promise-check.md) | Five checks of the guarantees with independent clients |
+| [known-failure-scenarios](known-failure-scenarios.md) | Faults that similar systems have had, and the test for each |
 | [check-reviews](check-reviews.md) | Whether changed tests and checks stayed as strict |
 | [fault-campaign](fault-campaign.md) | Many seeds and random faults on many machines |
 | [separate-machines](separate-machines.md) | Silent machines and power loss |

@@ -59,3 +59,17 @@ files and the check without journals each named the same book, and the load gene
 
 The simulator found a false alarm: a standby host can hold a session between two logins of a client, so each
 `StreamOpened` counts, not only the first.
+
+## Speed of the first release
+
+One run of 10.0 million requests, 10.9 million reports and 848,000 feed books (622 MiB of histories), on two partitions.
+Each command ran once, on JDK 17 with `-XX:ActiveProcessorCount=6 -Xms2g`, on a 32-core machine that other work kept at a
+load average near 66.
+
+| Command | Time | Output |
+|---|---|---|
+| `wex check O --write-digest F` | 25 s | 1.6 MB |
+| `wex check F --dir D --write-digest G` | 32 s | 0.35 MB |
+| `wex check F G` | 1.5 s | |
+| `wex check O` | 33 s | |
+| `wex history export O` | 14 s | 943 MB |

@@ -129,3 +129,19 @@ subscribers of an edge relay, and the late ones were on hosts that dropped packe
 |---|---|---|
 | 250,000 | 35, which is fewer than recommended | In each of three runs, the subscribers of two relays were late, with catch-up times of 1.2 to 5 s or more. Their reconnections add to the packet loss. Order p99 was 31, 108 and 27 ms |
 | 150,000, with the faults above | 31 | Subscribers of the lost relay took up to 1.5 s to catch up, and were up to 4.9 s stale |
+
+## Scaling of the first release
+
+The runs behind [the plot](../docs/performance.md#scaling), by partitions and sessions. A cell is p50 / p99 in ms, and the busy share if it is over 0.1%.
+
+| Million messages/s | 4 partitions, 600 sessions | 16 partitions, 600 | 4 partitions, 2,400 | 8 partitions, 2,400 | 16 partitions, 2,400 |
+|---|---|---|---|---|---|
+| 0.75 | | | 19 / 36 | | |
+| 1.125 | 13 / 33 | | 23 / 42 | | |
+| 1.5 | 14 / 34 | | 27 / 272, 0.4% | | |
+| 1.875 | 14 / 35, 0.3% | | 29 / 82, 0.7% | | |
+| 2.25 | 17 / busy, 2.0% | | | 18 / 91, 0.4% | |
+| 3 | | | | 20 / 49, 0.1% | |
+| 3.6 | | 17 / busy, 1.1% | | | 18 / 59, 0.2% |
+| 4.8 | | | | | 20 / 53, 0.1% |
+| 6 | | | | | 23 / busy, 2.4% |
