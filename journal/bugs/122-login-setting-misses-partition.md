@@ -14,7 +14,7 @@ forwards it with its age, so it cannot fence a later login. A file was chosen ov
 
 A new primary that no gateway has reached postpones the cancels that become due. It journals each before the first request or login that is newer than it, or
 250 ms after the first gateway's link opens. So only a held login from before the deadline averts a cancel, and the orders cannot trade meanwhile.
-One whose number is [stale](347-stale-login-in-an-outage.md) does so too: `StaleLoginTest.shouldApplyTheSettingIfThePartitionsReturnBeforeAnyGateway`.
+One whose number is [stale](347-stale-login-in-an-outage.md) did so too, until [logins were confirmed per partition](../logins-and-resends.md).
 
 **What remains.** If the partition serves a gateway without a copy while every gateway with one is down, it applies the earlier login's setting. So it can cancel orders
 after 3 s, or the earlier period if that is longer, although the last login asked to keep them. A cancel that only the last login asked for waits for a gateway with a copy.
