@@ -44,8 +44,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import quickfix.ConfigError;
 import quickfix.field.ClOrdID;
 import quickfix.field.CumQty;
@@ -57,8 +55,6 @@ import quickfix.field.SecondaryOrderID;
 import quickfix.field.Side;
 import quickfix.field.Text;
 
-// QuickFIX/J keeps its sessions in a static table, by CompID.
-@Execution(ExecutionMode.SAME_THREAD)
 class FixIT extends SystemTestBase {
     private static final int MAX_TEXT_LENGTH = 160;
     private static final String BUSY = "busy";

@@ -76,6 +76,8 @@ final class QuickFixMember extends ApplicationAdapter implements AutoCloseable {
             text = text.replace(
                     "PORT_" + index, Integer.toString(endpoints.get(index).port()));
         }
+        // QuickFIX/J keeps sessions in a static table. The qualifier, which is not sent, separates the tests.
+        text += "SessionQualifier=" + directory.getFileName() + "\n";
         text += "FileLogPath=" + directory.resolve("fix-log") + "\n" + String.join("\n", extraSettings) + "\n";
         SessionSettings settings = new SessionSettings(new ByteArrayInputStream(text.getBytes(UTF_8)));
         initiator = new SocketInitiator(
