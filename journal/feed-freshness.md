@@ -26,7 +26,7 @@ The server uses the better of the last two probes, so that one retransmitted pro
 - **Relays still mark.** With one time per connection, a slow partition would make the books of all others stale, and a WebSocket client without probes would learn nothing. So a link that is a second
   old is *overdue*: its books are sent as stale, and leave the minimum. That bit is kept apart from the parent's marks, which removed `LagMonitor` with its list of own marks, its two timers and its hooks.
   The client's limit is 0.5 s above the relay's, so that the marks come first.
-- A publisher's own age is not included, nor a sibling's books: two siblings would hold back each other's time without end.
+- **The publisher's age is now included.** It was taken as 0. A backup's delay behind its primary is still not, nor a sibling's books: two siblings would hold back each other's time without end.
 
 ## Moves
 
@@ -52,3 +52,10 @@ Single runs of half the surge (750,000 messages/s, 2,500 subscribers) on 16 CPUs
 | This | Two runs, and one at half that rate: no such violation and no undecided case. One run had 37 late books of resumed subscribers, while all publishers logged that they were behind |
 
 The healthy group's thread had 12 s of unread time in each, of about 25 s.
+
+The cost, from `benchmarks/subscribers 2500 150000 15` on the same host, run alternately. All six runs checked clean:
+
+| Version | Edge relay's CPU, % | Healthy staleness p99, ms | Slow readers' catch-up, ms |
+|---|---|---|---|
+| d7052dd | 55, 58, 49 | 270, 373, 254 | 516, 550, 436 |
+| This | 53, 59, 54 | 195, 140, 166 | 569, 555, 542 |

@@ -332,6 +332,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [405](405-fix-logout-behind-a-gap.md) | fixed | A FIX Logout behind a gap gets no ResendRequest |
 | [406](406-fix-resent-session-message.md) | fixed | Resent FIX session messages are executed |
 | [407](407-fix-void-fills-only-in-news.md) | fixed | Void fills are announced only in News text |
+| [408](408-releases-share-a-version.md) | fixed | Releases that cannot work together have the same version |
 | [409](409-halt-shown-as-open.md) | fixed | After a cold start, the console shows a halted market as open |
 | [410](410-cancel-by-latest-id.md) | fixed | A cancel by an order's latest ID gets NOT_OPEN |
 | [411](411-idle-reader-delays-next-day.md) | fixed | A connected member that reads nothing delays next-day by minutes |

@@ -24,6 +24,8 @@ test=marketdata.SlowPathTest#shouldAddUpTheDelaysOfTwoTiers \
   define_mutation confirm-without-the-upstream-age ParentLink 'Math.min(nowNs, confirmedNs)' 'nowNs'
 test=marketdata.SlowPathTest#shouldMarkBooksWhileTheSubscribersOwnLinkIsSlow \
   define_mutation confirm-an-unfinished-pass ProbeEcho ' && passRemainingCount == 0' ''
+test=marketdata.SlowPathTest#shouldMarkBooksWhileAllReplicasReachThePublishersLate \
+  define_mutation confirm-without-the-publishers-age PublisherBooks 'Math.min(nowNs, publishedNs)' 'nowNs'
 test=marketdata.FreshnessTest#shouldStayWhileTheOtherRelayIsNotClearlyFresher \
   define_mutation move-to-a-barely-fresher-relay FeedConnector \
   'roundTripNs < MoveSchedule.RECOVERY_LAG_NS' 'roundTripNs < MoveSchedule.MAX_LAG_NS'

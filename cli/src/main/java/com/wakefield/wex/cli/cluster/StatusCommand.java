@@ -71,19 +71,23 @@ final class StatusCommand implements Callable<Integer> {
         }
         fields.put("ready", status.ready());
         status.pid().ifPresent(pid -> fields.put("pid", pid));
+        if (!status.release().isEmpty()) {
+            fields.put("release", status.release());
+        }
         fields.put("data_dir", status.dataDirectory());
         fields.put("endpoints", getPublicEndpoints(node));
         return fields;
     }
 
     private static TextTable createTable(List<NodeStatus> statuses) {
-        TextTable table = new TextTable("NAME", "ROLE", "READY", "PID", "ENDPOINTS");
+        TextTable table = new TextTable("NAME", "ROLE", "READY", "PID", "RELEASE", "ENDPOINTS");
         for (NodeStatus status : statuses) {
             table.addRow(
                     status.node().name(),
                     (status.hasShardRole() ? "shard-" : "") + status.formatRole(),
                     status.ready() ? "yes" : "no",
                     status.pid().isPresent() ? status.pid().getAsLong() : "",
+                    status.release(),
                     getPublicEndpoints(status.node()).entrySet().stream()
                             .map(Object::toString)
                             .collect(joining(" ")));

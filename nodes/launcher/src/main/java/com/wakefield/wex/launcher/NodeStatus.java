@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param role null if the node does not answer
  * @param pid also present for a local process that does not answer, because it is starting or paused
+ * @param release the version that the node runs, or empty if it is unknown
  * @param error why the node will not be seen as ready: its certificate, or its own reason
  */
 public record NodeStatus(
@@ -21,6 +22,7 @@ public record NodeStatus(
         boolean ready,
         OptionalLong pid,
         String dataDirectory,
+        String release,
         Optional<String> error) {
     /** Scripts take a {@code primary} or {@code backup} for a partition's, so a FIX shard's are reported separately. */
     public boolean hasShardRole() {

@@ -47,11 +47,12 @@ public final class StatusReader {
                             health.ready(),
                             OptionalLong.of(health.pid()),
                             health.dataDirectory(),
+                            health.release(),
                             health.error().map(cause -> node.name() + " " + cause)))
-                    .orElseGet(() -> new NodeStatus(node, null, false, localPid, dataDirectory, Optional.empty()));
+                    .orElseGet(() -> new NodeStatus(node, null, false, localPid, dataDirectory, "", Optional.empty()));
         } catch (CertificateException e) {
             String error = "the certificate of " + node.name() + " is not acceptable: " + e.getMessage();
-            return new NodeStatus(node, null, false, localPid, dataDirectory, Optional.of(error));
+            return new NodeStatus(node, null, false, localPid, dataDirectory, "", Optional.of(error));
         }
     }
 }

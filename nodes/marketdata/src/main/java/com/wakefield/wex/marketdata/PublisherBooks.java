@@ -44,6 +44,9 @@ final class PublisherBooks implements BookSource {
     /** By slice, the timestamp of the first entry since its last poll, or 0 if there was none. */
     private final long[] sliceChangedSinceNs = new long[SLICE_COUNT];
 
+    /** By slice with such an entry, the time that was confirmed before it. */
+    private final long[] sliceConfirmedNs = new long[SLICE_COUNT];
+
     /** By topic. An element is null until its symbol is listed. */
     private OrderBook[] orderBooks;
 
@@ -54,6 +57,7 @@ final class PublisherBooks implements BookSource {
     private int listedBookCount;
 
     private boolean current;
+    private long confirmedNs;
 
     @SuppressWarnings("UnusedVariable") // Storing the sum stops the JIT compiler from removing the loads.
     private long loadedSum;
@@ -81,12 +85,17 @@ final class PublisherBooks implements BookSource {
         }
     }
 
+    /** Notes that the matcher has applied every entry that was saved before the monotonic time {@code timeNs}. */
+    void setConfirmedNs(long timeNs) {
+        confirmedNs = timeNs;
+    }
+
     /** Notes that the matcher has applied an entry. */
     void onEntryApplied(long timestampNs) {
-
         for (int slice = 0; slice < SLICE_COUNT; slice++) {
             if (sliceChangedSinceNs[slice] == 0) {
                 sliceChangedSinceNs[slice] = timestampNs;
+                sliceConfirmedNs[slice] = confirmedNs;
             }
         }
         addNewListings();
@@ -101,6 +110,13 @@ final class PublisherBooks implements BookSource {
         if (isPublished(topicIndex)) {
             publishBook(topicIndex, sliceChangedSinceNs[topicIndex / BATCH_CAPACITY % SLICE_COUNT]);
         }
+    }
+
+    /** The next slice has waited longest for its poll. */
+    @Override
+    public long refreshConfirmedNs(long nowNs) {
+        long publishedNs = sliceChangedSinceNs[nextSlice] == 0 ? confirmedNs : sliceConfirmedNs[nextSlice];
+        return current ? Math.min(nowNs, publishedNs) : nowNs;
     }
 
     private boolean isPublished(int topicIndex) {

@@ -190,6 +190,11 @@ public final class PublisherNode implements ManagedNode {
         }
 
         @Override
+        public void onConfirmation(long timeNs) {
+            books.setConfirmedNs(timeNs);
+        }
+
+        @Override
         public void onStartVerified() {
             books.addNewListings();
         }

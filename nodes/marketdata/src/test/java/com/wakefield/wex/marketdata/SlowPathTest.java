@@ -184,6 +184,9 @@ class SlowPathTest {
         Book book = subscriber.client.findBook(symbol);
         Map.Entry<Long, Integer> missingEvent = timesMs.higherEntry(book.getSequence());
         int ageMs = missingEvent == null ? 0 : nowMs - missingEvent.getValue();
+        if (book.getAgeNs() < MILLISECONDS.toNanos(ageMs)) {
+            throw new AssertionError("getAgeNs() is " + book.getAgeNs() + ", but an event is " + ageMs + " ms old");
+        }
         return book.isStale() ? 0 : ageMs;
     }
 }

@@ -57,7 +57,7 @@ final class MarketMonitor {
 
     /** Reports nothing until the matcher has applied the journal that the replica started with, which may halt it. */
     void collectMetrics(MetricSink sink) {
-        if (replica.getServingRole() == ReplicaRole.RECOVERING
+        if (replica.getRole() == ReplicaRole.RECOVERING
                 || replica.getAppliedPosition() < Math.min(startEndPosition, replica.getEndPosition())) {
             return;
         }

@@ -12,11 +12,18 @@ import java.util.Optional;
 /**
  * The body of a node's {@value #PATH} response.
  *
+ * @param release the version that the node runs, or empty before 0.4.0
  * @param ready whether the node is caught up and connected, and its event loop is running
  * @param error why it cannot become ready without an operator
  */
 public record Health(
-        String name, long pid, String dataDirectory, Node.Role role, boolean ready, Optional<String> error) {
+        String name,
+        String release,
+        long pid,
+        String dataDirectory,
+        Node.Role role,
+        boolean ready,
+        Optional<String> error) {
     public static final String PATH = "/health";
 
     /** Parses a response, or throws an IOException if {@code json} did not come from a node. */
@@ -30,6 +37,7 @@ public record Health(
                 && fields.get("ready") instanceof Boolean ready) {
             return new Health(
                     name,
+                    fields.get("release") instanceof String release ? release : "",
                     pid.longValue(),
                     dataDirectory,
                     EnumNames.parse(role, Node.Role.values()),
@@ -42,6 +50,7 @@ public record Health(
     public String formatJson() {
         Map<String, Object> fields = new LinkedHashMap<>();
         fields.put("name", name);
+        fields.put("release", release);
         fields.put("pid", pid);
         fields.put("data_dir", dataDirectory);
         fields.put("role", EnumNames.format(role));

@@ -71,6 +71,9 @@ public final class JournalFollower {
         /** The follower has reached the end of the saved entries, or has not been there for too long. */
         void onCurrentChange(boolean current);
 
+        /** The listener has had every entry that was saved before the monotonic time {@code timeNs}. */
+        default void onConfirmation(long timeNs) {}
+
         /** The journal has the entry before the start position. */
         default void onStartVerified() {}
 
@@ -101,6 +104,12 @@ public final class JournalFollower {
     private long position;
     private long lastProgressNs;
     private long confirmedUntilNs;
+    private long confirmedNs;
+
+    /** If above {@link #confirmedNs}, a time that is confirmed once the follower has reached the position. */
+    private long pendingConfirmedNs;
+
+    private long pendingConfirmedPosition;
     private boolean current;
     private boolean readEnabled = true;
 
@@ -277,6 +286,15 @@ public final class JournalFollower {
         // A replica that is behind this follower cannot confirm that there are no newer entries.
         if (link.savedPosition >= position && loop.getNowNs() - link.answeredProbeNs <= MAX_PROBE_AGE_NS) {
             confirmedUntilNs = loop.getNowNs() + MAX_CURRENT_LAG_NS;
+            if (pendingConfirmedNs <= confirmedNs) {
+                // The replica has stated its saved position after it has answered that probe.
+                pendingConfirmedNs = link.answeredProbeNs;
+                pendingConfirmedPosition = getHighestSavedPosition();
+            }
+        }
+        if (pendingConfirmedNs > confirmedNs && position >= pendingConfirmedPosition) {
+            confirmedNs = pendingConfirmedNs;
+            listener.onConfirmation(confirmedNs);
         }
         updateCurrent();
     }

@@ -3,6 +3,7 @@ package com.wakefield.wex.server.monitor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.wakefield.wex.config.Release;
 import com.wakefield.wex.server.Health;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.EventRecorder.Kind;
@@ -37,7 +38,13 @@ final class HealthMonitor {
     Health getHealth() {
         boolean fresh = loop.getClock().getMonotonicNs() - sampleTimeNs < MAX_SAMPLE_AGE_NS;
         return new Health(
-                nodeName, ProcessHandle.current().pid(), dataDirectory.toString(), role, ready && fresh, error);
+                nodeName,
+                Release.VERSION,
+                ProcessHandle.current().pid(),
+                dataDirectory.toString(),
+                role,
+                ready && fresh,
+                error);
     }
 
     private void sampleNode(Node node) {

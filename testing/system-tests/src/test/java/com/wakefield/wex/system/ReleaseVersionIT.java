@@ -1,0 +1,18 @@
+package com.wakefield.wex.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.config.Release;
+import org.junit.jupiter.api.Test;
+
+class ReleaseVersionIT extends SystemTestBase {
+    /** The status has what each node's {@code /health} says. */
+    @Test
+    void shouldShowTheBuildsVersionForTheCommandAndEachNode() {
+        createCluster("");
+
+        assertThat(Release.VERSION).matches("\\d+\\.\\d+\\.\\d+");
+        assertThat(runWex("--version")).contains("wex " + Release.VERSION);
+        assertThat(findNodes(node -> true)).isNotEmpty().allMatch(hasField("release", Release.VERSION));
+    }
+}
