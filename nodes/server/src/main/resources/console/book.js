@@ -12,12 +12,12 @@ const BOOK_DEPTH = 10;
 
 /** One symbol's book. The feed is conflated, so each row of trades sums those between two updates. */
 export class BookPanel {
-  /** @type {BookEvent | BookErrorEvent | undefined} */
+  /** @type {BookPanelEvent | undefined} */
   #event;
   /** @type {TradeRow[]} newest first */
   #tradeRows = [];
 
-  /** @param {BookEvent | BookErrorEvent} event */
+  /** @param {BookPanelEvent} event */
   applyEvent(event) {
     const previous = this.#event;
     this.#event = event;
@@ -45,8 +45,11 @@ export class BookPanel {
    */
   createContent(cluster) {
     const event = this.#event;
-    if (event?.type !== "book") {
-      return [createElement("p", { class: "muted" }, event?.message ?? explainMissingBook(cluster))];
+    if (event === undefined || event.type === "book_error") {
+      return [createElement("p", { class: "muted" }, event?.message ?? "Waiting for a relay")];
+    }
+    if (event.type === "book_pending") {
+      return [createElement("p", { class: "muted" }, explainMissingBook(cluster, event.symbol))];
     }
     const partition = cluster.topology?.symbols.findIndex((symbols) => symbols.includes(event.symbol)) ?? -1;
     return [
@@ -60,16 +63,15 @@ export class BookPanel {
 
 /**
  * @param {Cluster} cluster
+ * @param {string} symbol
  * @returns {string}
  */
-function explainMissingBook(cluster) {
-  const partitions = cluster
-    .getGroups("publisher")
-    .filter((nodes) => cluster.isComplete() && !nodes.some((node) => node.isReady()))
-    .map((nodes) => nodes[0]?.config.group);
-  return partitions.length === 0
-    ? "Waiting for a relay"
-    : `No book: there is no current publisher of partition ${partitions.join(", ")}`;
+function explainMissingBook(cluster, symbol) {
+  const partition = cluster.topology?.symbols.findIndex((symbols) => symbols.includes(symbol)) ?? -1;
+  const publishers = cluster.getNodes("publisher").filter((node) => node.config.group === partition);
+  return partition >= 0 && cluster.isComplete() && !publishers.some((node) => node.isReady())
+    ? `No book: there is no current publisher of partition ${partition}`
+    : "Waiting for a relay";
 }
 
 /**
@@ -118,8 +120,8 @@ function createLadder(book) {
   return createElement(
     "div",
     { class: `ladder ${book.stale ? "stale" : ""}` },
-    createLabels("Bid size", "Bid"),
-    createLabels("Ask", "Ask size"),
+    createLabels("Bid size (orders)", "Bid"),
+    createLabels("Ask", "Ask size (orders)"),
     createElement("ol", { class: "bids green", "aria-label": "Bids" }, ...createLevels(book.bids)),
     createElement("ol", { class: "asks red", "aria-label": "Asks" }, ...createLevels(book.asks)),
   );
@@ -145,10 +147,15 @@ function createLevel(level, maxQuantity) {
   const [price, quantity, orderCount] = level;
   return createElement(
     "li",
-    { title: `orders: ${formatCount(orderCount)}` },
+    {},
     createElement("progress", { value: quantity, max: maxQuantity }),
     createElement("b", {}, price),
-    createElement("span", {}, formatCount(quantity)),
+    createElement(
+      "span",
+      { dir: "ltr" },
+      formatCount(quantity),
+      createElement("small", { class: "muted" }, ` (${formatCount(orderCount)})`),
+    ),
   );
 }
 

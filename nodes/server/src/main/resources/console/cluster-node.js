@@ -37,7 +37,7 @@ export class ClusterNode {
     }
   }
 
-  /** @returns {string} the role of a ready node, one of the planned states, "recovering", "unready", "down" or "unknown" */
+  /** @returns {string} the role of a ready node, one of the planned states, "recovering", "partial", "unready", "down" or "unknown" */
   getState() {
     if (this.sample === undefined) {
       return this.downCause === "" ? "unknown" : this.#explainAbsence();
@@ -47,6 +47,10 @@ export class ClusterNode {
     }
     if (this.getValue("draining")) {
       return "drained";
+    }
+    // A gateway that lacks one partition is not ready, but still serves the others.
+    if (this.config.kind === "gateway" && this.getValue("member_connections") !== undefined) {
+      return "partial";
     }
     return this.sample.role === "recovering" ? "recovering" : "unready";
   }

@@ -4,6 +4,7 @@ import { createElement } from "./dom.js";
 /** @import { Cluster } from "./cluster.js" */
 
 const MAX_LINK_COUNT = 3;
+const MAX_PROBE_COUNT = 12;
 
 const PROBE_TIMEOUT_MS = 2000;
 
@@ -11,14 +12,16 @@ const PROBE_TIMEOUT_MS = 2000;
  * Other nodes may have failed with the server or since, so the browser asks them itself.
  *
  * @param {Cluster} cluster as last reported
- * @param {string[]} nodeNames
+ * @param {string} serverName whose host is tried last, since it may have failed as a whole
  * @returns {Promise<NodeConfig[]>} other consoles that answer
  */
-export async function findOtherConsoles(cluster, nodeNames) {
-  const candidates = nodeNames
-    .flatMap((name) => cluster.nodesByName.get(name) ?? [])
-    .filter((node) => !node.isInMaintenance())
-    .map((node) => node.config);
+export async function findOtherConsoles(cluster, serverName) {
+  const serverHost = cluster.nodesByName.get(serverName)?.config.host;
+  const candidates = [...cluster.nodesByName.values()]
+    .filter((node) => node.config.console_url !== "" && node.config.name !== serverName && !node.isInMaintenance())
+    .map((node) => node.config)
+    .sort((left, right) => Number(left.host === serverHost) - Number(right.host === serverHost))
+    .slice(0, MAX_PROBE_COUNT);
   const results = await Promise.all(candidates.map(probeConsole));
   return candidates.filter((_, index) => results[index]).slice(0, MAX_LINK_COUNT);
 }

@@ -4,8 +4,8 @@ import { createElement } from "./dom.js";
 /** The events after which a node runs, drains, or does not run. */
 const LIFECYCLE_KINDS = new Set(["start", "drain", "stop", "down"]);
 const NEW_PRIMARY_KINDS = new Set(["failover", "handover", "cold-election"]);
-/** How long after a day's first event a node without an event, or a set without a primary, counts as starting. */
-const START_OF_DAY_MS = 30_000;
+/** How long after the day's start, or an addition, a node without an event or a set without a primary is starting. */
+const START_TIMEOUT_MS = 30_000;
 
 /** The history of the trading day, as the cluster has recorded it. */
 export class DayEvents {
@@ -15,6 +15,8 @@ export class DayEvents {
   #rowsById = new Map();
   /** @type {Map<string, DayEvent>} */
   #lifecycleEventsByNode = new Map();
+  /** @type {Map<string, number>} by node */
+  #additionTimesMs = new Map();
   #firstTimeMs = Number.POSITIVE_INFINITY;
 
   /** @param {DayEvent} event */
@@ -25,6 +27,9 @@ export class DayEvents {
     this.#rowsById.set(event.id, undefined);
     this.#events.push(event);
     this.#firstTimeMs = Math.min(this.#firstTimeMs, event.time_ms);
+    if (event.kind === "addition") {
+      this.#additionTimesMs.set(event.node, event.time_ms);
+    }
     const previous = this.#lifecycleEventsByNode.get(event.node);
     if (LIFECYCLE_KINDS.has(event.kind) && (previous === undefined || compareEvents(previous, event) < 0)) {
       this.#lifecycleEventsByNode.set(event.node, event);
@@ -52,14 +57,15 @@ export class DayEvents {
   explainAbsence(node, isRunning) {
     const event = this.findLifecycleEvent(node);
     if (event === undefined) {
-      return isRunning && this.isStartOfDay() ? "starting" : "down";
+      const isNew = getNowMs() - (this.#additionTimesMs.get(node) ?? 0) < START_TIMEOUT_MS;
+      return isNew || (isRunning && this.isStartOfDay()) ? "starting" : "down";
     }
     return event.kind === "stop" ? "stopped" : "down";
   }
 
   /** @returns {boolean} */
   isStartOfDay() {
-    return this.#events.length > 0 && getNowMs() - this.#firstTimeMs < START_OF_DAY_MS;
+    return this.#events.length > 0 && getNowMs() - this.#firstTimeMs < START_TIMEOUT_MS;
   }
 
   /** @returns {DayEvent[]} */

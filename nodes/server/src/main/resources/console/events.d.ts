@@ -5,8 +5,6 @@ interface HelloEvent {
   type: "hello";
   version: number;
   server: string;
-  /** The other consoles to try, in order of preference. */
-  alternatives: string[];
   time_ms: number;
 }
 
@@ -88,9 +86,17 @@ interface BookEvent {
   trade_count: number;
 }
 
+/** The stream has subscribed to a symbol, and has no book of it yet. */
+interface BookPendingEvent {
+  type: "book_pending";
+  symbol: string;
+}
+
 interface BookErrorEvent {
   type: "book_error";
   message: string;
 }
 
-type ConsoleEvent = HelloEvent | TopologyEvent | SampleEvent | DownEvent | DayEvent | BookEvent | BookErrorEvent;
+type BookPanelEvent = BookEvent | BookPendingEvent | BookErrorEvent;
+
+type ConsoleEvent = HelloEvent | TopologyEvent | SampleEvent | DownEvent | DayEvent | BookPanelEvent;

@@ -5,13 +5,14 @@ import { getNowMs, setTimeZone, synchronizeClock } from "./clock.js";
 import { Cluster } from "./cluster.js";
 import { createConnectionWarning, findOtherConsoles } from "./connection-warning.js";
 import { getContentWidth, getElement, renderContent } from "./dom.js";
+import { createNodeTable } from "./node-table.js";
 import { createGateways, createReplicaSets } from "./order-path.js";
 import { createCharts, createFigures, extendHistory } from "./overview.js";
 import { createRelayTree } from "./relay-tree.js";
 import { createStatus } from "./status.js";
 import { createHaltedSymbols, createHotSymbols } from "./symbols.js";
 
-const EVENTS_VERSION = 2;
+const EVENTS_VERSION = 3;
 const RENDER_DELAY_MS = 100;
 const TICK_INTERVAL_MS = 1000;
 /** The serving node sends at least its own sample every second. */
@@ -24,8 +25,6 @@ let history = [];
 /** @type {EventSource | undefined} */
 let source;
 let serverName = "";
-/** @type {string[]} */
-let alternativeNames = [];
 let lastEventMs = 0;
 let lastAttemptMs = 0;
 /** @type {number | undefined} */
@@ -59,6 +58,7 @@ function applyEvent(event) {
       scheduleRender();
       break;
     case "book":
+    case "book_pending":
     case "book_error":
       bookPanel.applyEvent(event);
       renderContent("book", bookPanel.createContent(cluster));
@@ -82,7 +82,6 @@ function applyHello(hello) {
   }
   bookPanel = new BookPanel();
   serverName = hello.server;
-  alternativeNames = hello.alternatives;
   synchronizeClock(hello.time_ms);
   lastAttemptMs = getNowMs();
 }
@@ -108,7 +107,7 @@ function setDisconnected(disconnected) {
     renderConnectionWarning([]);
   }
   if (disconnected) {
-    findOtherConsoles(cluster, alternativeNames).then(renderConnectionWarning);
+    findOtherConsoles(cluster, serverName).then(renderConnectionWarning);
   }
 }
 
@@ -136,6 +135,7 @@ function renderPage() {
   renderContent("figures", createFigures(cluster));
   renderContent("gateways", createGateways(cluster));
   renderContent("partitions", createReplicaSets(cluster));
+  renderContent("nodes", createNodeTable(cluster));
   renderDrawings();
   renderContent("halted-symbols", createHaltedSymbols(cluster));
   renderContent("hot-symbols", createHotSymbols(cluster));
@@ -166,7 +166,12 @@ function onTick() {
 function onSymbolSubmit(event) {
   event.preventDefault();
   const form = /** @type {HTMLFormElement} */ (event.target);
+  const previousHash = location.hash;
   location.hash = String(new URLSearchParams({ symbol: String(new FormData(form).get("symbol")).trim() }));
+  // The same text may name a symbol that has been listed since.
+  if (location.hash === previousHash) {
+    openStream();
+  }
   form.reset();
 }
 

@@ -71,7 +71,10 @@ export function formatTooltip(node) {
  */
 function describeGateway(node) {
   const rate = node.getRate("requests", "", getLatestRange(SHORT_WINDOW_MS));
-  return node.getState() === "up" && rate !== undefined ? `${formatCompactCount(Math.round(rate))}/s` : node.getState();
+  if (rate === undefined || !["up", "partial"].includes(node.getState())) {
+    return node.getState();
+  }
+  return `${formatCompactCount(Math.round(rate))}/s${node.isReady() ? "" : " · partial"}`;
 }
 
 /**

@@ -36,6 +36,12 @@ public interface EventRecorder {
         HANDOVER(Cause.PLANNED),
         /** A replica has become a backup. */
         BACKUP(Cause.ROUTINE),
+        /** A node has been added to the cluster file, and may have yet to start. */
+        ADDITION(Cause.PLANNED),
+        /** A gateway has lost a partition for longer than a failover takes. */
+        OUTAGE(Cause.UNPLANNED),
+        /** A gateway has that partition again. */
+        OUTAGE_END(Cause.ROUTINE),
         /** An operator's command has been journaled. */
         COMMAND(Cause.PLANNED);
 

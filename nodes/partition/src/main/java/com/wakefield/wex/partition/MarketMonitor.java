@@ -17,12 +17,14 @@ import java.util.stream.Collectors;
 
 /** Shows a partition's market to monitoring: its status and halts as metrics, and operators' commands as events. */
 final class MarketMonitor {
-    /** By command, the number of leading arguments that every subscriber learns anyway. */
+    /** By command, the number of leading arguments that subscribers learn anyway, or that name a blocked member. */
     private static final Map<String, Integer> PUBLIC_ARGUMENT_COUNTS = Map.of(
             "halt",
             Integer.MAX_VALUE,
             "resume",
             Integer.MAX_VALUE,
+            "kill-switch",
+            1,
             "next-day",
             1,
             "list-symbol",
@@ -79,7 +81,7 @@ final class MarketMonitor {
         }
     }
 
-    /** The console needs no login, so it must not show a member's orders, limits or kill switch. */
+    /** The console needs no login, so it must not show a member's orders or limits. */
     static String redactArguments(String commandText) {
         List<String> words = List.of(commandText.split(" ", -1));
         return words.stream()

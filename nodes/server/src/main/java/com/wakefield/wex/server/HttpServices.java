@@ -14,6 +14,7 @@ import com.wakefield.wex.server.monitor.TargetsPage;
 import com.wakefield.wex.transport.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** All that a node serves on its HTTP port during one trading day: health, metrics, events and the console. */
@@ -23,7 +24,12 @@ final class HttpServices implements AutoCloseable {
     private final NodeMonitor monitor;
 
     /** Sets the event recorder of {@code loop}. {@code configSupplier} returns the current version on any thread. */
-    HttpServices(EventLoop loop, Supplier<ClusterConfig> configSupplier, NodeConfig node, Path dataDirectory)
+    HttpServices(
+            EventLoop loop,
+            Supplier<ClusterConfig> configSupplier,
+            NodeConfig node,
+            Path dataDirectory,
+            Set<String> knownNodeNames)
             throws IOException {
         ClusterConfig config = configSupplier.get();
         NodeAccess access = new NodeAccess(config);
@@ -35,7 +41,7 @@ final class HttpServices implements AutoCloseable {
         server.addRoute(
                 TargetsPage.PATH,
                 exchange -> TargetsPage.sendPage(exchange, configSupplier.get().nodes()));
-        EventExchange eventExchange = new EventExchange(server, access, eventStore, node.name());
+        EventExchange eventExchange = new EventExchange(server, access, eventStore, node.name(), knownNodeNames);
         Console.addRoutes(server, access, configSupplier, node, eventStore, eventExchange);
         server.listen(node.getEndpoint(Service.HTTP), config.tls().createServerContext(Service.HTTP));
     }

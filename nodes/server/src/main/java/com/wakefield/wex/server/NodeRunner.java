@@ -41,6 +41,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -103,7 +104,8 @@ final class NodeRunner {
     }
 
     /** Returns the options of the node's replica, if it has one that was recovered when the day ended. */
-    Optional<ReplicaOptions> runTradingDay(AdminService admin, BooleanSupplier isStopRequested) throws IOException {
+    Optional<ReplicaOptions> runTradingDay(AdminService admin, BooleanSupplier isStopRequested, Set<String> knownNames)
+            throws IOException {
         ArchiveLink archiveLink =
                 new ArchiveLink(dataDirectory, ArchiveRoot.findForNode(version.directory(), nodeConfig));
         if (nodeConfig.kind().isReplicated()) {
@@ -118,7 +120,7 @@ final class NodeRunner {
                 dataDirectory,
                 spinNs);
 
-        HttpServices httpServices = new HttpServices(loop, () -> version.config(), nodeConfig, dataDirectory);
+        HttpServices httpServices = startHttpServices(knownNames);
         NodeMonitor monitor = httpServices.getMonitor();
         SpinningExecutor matcherExecutor = nodeConfig.kind() == NodeKind.REPLICA && cpuPlan.hasMatcherThreads()
                 ? new SpinningExecutor("matcher", spinNs)
@@ -172,6 +174,10 @@ final class NodeRunner {
         return !hasLostData && node instanceof ReplicatedNode replicated
                 ? replicated.getReplica().findRecoveredOptions()
                 : Optional.empty();
+    }
+
+    private HttpServices startHttpServices(Set<String> knownNodeNames) throws IOException {
+        return new HttpServices(loop, () -> version.config(), nodeConfig, dataDirectory, knownNodeNames);
     }
 
     private void serveUntilDayEnds(ManagedNode node, AdminService admin, BooleanSupplier isStopRequested) {

@@ -23,8 +23,10 @@ import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.agrona.CloseHelper;
 import org.slf4j.Logger;
@@ -83,6 +85,7 @@ public final class NodeServer {
         }
         AdminService admin = new AdminService(store, startVersion, startedNode);
         CompletableFuture.anyOf(admin.getSynchronization(), stopRequest).join();
+        Set<String> knownNodeNames = new HashSet<>();
         Optional<ReplicaOptions> recoveredAs = Optional.empty();
         while (!stopRequest.isDone()) {
             ConfigVersion version = admin.getVersion();
@@ -103,8 +106,8 @@ public final class NodeServer {
             }
             admin.setRunningNode(nodeConfig.get());
             prepareDataDirectory(version, nodeConfig.get());
-            recoveredAs =
-                    new NodeRunner(version, nodeConfig.get(), recoveredAs).runTradingDay(admin, stopRequest::isDone);
+            recoveredAs = new NodeRunner(version, nodeConfig.get(), recoveredAs)
+                    .runTradingDay(admin, stopRequest::isDone, knownNodeNames);
         }
         CloseHelper.closeAll(admin, dataLock, pidFile);
         LOG.info("stopped {}", name);

@@ -7,6 +7,7 @@ import com.wakefield.wex.transport.Node;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.concurrent.CompletableFuture;
 
 /** The HTTP port of one relay that is always ready. It is in this package for {@link HttpServices}. */
@@ -16,7 +17,7 @@ public final class HttpFixture implements AutoCloseable {
     private boolean stopped;
 
     public HttpFixture(ClusterConfig config, NodeConfig relay, Path dataDirectory) throws IOException {
-        HttpServices services = new HttpServices(loop, () -> config, relay, dataDirectory);
+        HttpServices services = new HttpServices(loop, () -> config, relay, dataDirectory, new HashSet<>());
         services.getMonitor().startSampling(new Node() {
             @Override
             public Role getRole() {

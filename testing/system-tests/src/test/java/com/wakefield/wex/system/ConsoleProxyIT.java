@@ -92,7 +92,8 @@ class ConsoleProxyIT extends ConsoleTestBase {
 
         browser.waitForText("#book h3", "(?s)ACME.*partition 0");
         browser.waitForText("#trades", "earlier 10.00 20 3$");
-        browser.waitForText("#book .ladder", "Bid size\\s+Bid\\s+Ask\\s+Ask size\\s+10.00\\s+890");
+        browser.waitForText(
+                "#book .ladder", "Bid size .orders.\\s+Bid\\s+Ask\\s+Ask size .orders.\\s+10.00\\s+890 .1.");
         browser.waitForText("#figures", "Trades today\\s+3\\s(?s).*Subscribers\\s+0");
     }
 

@@ -42,7 +42,6 @@ import org.slf4j.LoggerFactory;
 final class BookWatcher implements FeedListener, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(BookWatcher.class);
     private static final Conflation CONFLATION = new Conflation(Book.MAX_DEPTH, 100);
-    private static final String WAITING = "Waiting for a relay";
 
     private final Executor httpExecutor;
     private final NodeConfig node;
@@ -106,7 +105,7 @@ final class BookWatcher implements FeedListener, AutoCloseable {
                 .symbol();
     }
 
-    /** Accepts a listed symbol in any case. */
+    /** Accepts a listed symbol in any case, unless several differ only in case. */
     private String findListedSpelling(String text) {
         List<String> matches = config.listings().stream()
                 .map(Listing::symbol)
@@ -129,6 +128,9 @@ final class BookWatcher implements FeedListener, AutoCloseable {
         if (client == null) {
             sendToPages(symbol, formatError("The cluster has no relay"));
         } else {
+            if (client.findBook(symbol) == null) {
+                sendToPages(symbol, Json.formatValue(Map.of("type", "book_pending", "symbol", Symbols.decode(symbol))));
+            }
             client.subscribe(symbol);
         }
     }
@@ -152,8 +154,6 @@ final class BookWatcher implements FeedListener, AutoCloseable {
             FeedOptions options =
                     new FeedOptions(relays, config.getNodeCredentials(node), config.tradingDay(), CONFLATION);
             client = new FeedClient(loop, options, this);
-            // The new client has no book that it could mark as stale.
-            symbolsByPage.keySet().forEach(page -> httpExecutor.execute(() -> page.sendEvent(formatError(WAITING))));
             Set.copyOf(symbolsByPage.values()).forEach(this::subscribeSymbol);
         }
     }

@@ -2,6 +2,7 @@ package com.wakefield.wex.server.console;
 
 import static io.netty.handler.codec.http.HttpResponseStatus.FOUND;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -17,12 +18,12 @@ import com.wakefield.wex.server.http.HttpExchange;
 import com.wakefield.wex.server.http.HttpServer;
 import com.wakefield.wex.server.http.Json;
 import com.wakefield.wex.server.http.NodeAccess;
+import com.wakefield.wex.server.http.PortProbe;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +45,10 @@ import org.jspecify.annotations.Nullable;
 public final class Console {
     private static final long REFRESH_INTERVAL_SECONDS = 2;
     private static final int COLLECTOR_COUNT = 3;
-    private static final int MAX_ALTERNATIVE_COUNT = 12;
+
+    /** Each can cost a redirect the timeout of a {@link PortProbe}. */
+    private static final int MAX_PROBED_SERVER_COUNT = 12;
+
     private static final Pattern FILE_PATH = Pattern.compile("/[a-z-]+\\.(html|css|js|svg)");
     private static final Map<String, String> CONTENT_TYPES = Map.of(
             "html", "text/html; charset=utf-8",
@@ -100,7 +104,8 @@ public final class Console {
             server.getExecutor()
                     .scheduleWithFixedDelay(console::refreshConnections, 0, REFRESH_INTERVAL_SECONDS, SECONDS);
         } else {
-            server.addRoute("/", exchange -> redirectToConsole(exchange, configSupplier.get()));
+            server.addRoute(
+                    "/", exchange -> redirectToConsole(server.getExecutor(), exchange, configSupplier.get(), 0));
         }
     }
 
@@ -118,35 +123,44 @@ public final class Console {
 
     /** Returns the servers that collect the cluster's events all day. They are on different hosts where possible. */
     static List<NodeConfig> selectCollectors(List<NodeConfig> nodes) {
+        return orderServersByHost(nodes).limit(COLLECTOR_COUNT).toList();
+    }
+
+    /** Returns the first server of each host, and then the others. */
+    private static Stream<NodeConfig> orderServersByHost(List<NodeConfig> nodes) {
         List<NodeConfig> servers = selectServers(nodes);
         Map<String, NodeConfig> firstServersByHost = new LinkedHashMap<>();
         servers.forEach(server -> firstServersByHost.putIfAbsent(server.host(), server));
         return Stream.concat(firstServersByHost.values().stream(), servers.stream())
-                .distinct()
-                .limit(COLLECTOR_COUNT)
-                .toList();
+                .distinct();
     }
 
-    private static void redirectToConsole(HttpExchange exchange, ClusterConfig config) {
-        URI uri = getUri(config.nodes(), config.tls());
-        exchange.setHeader("Location", uri);
-        exchange.sendText(FOUND, "every publisher and relay serves the console, for example " + uri + "\n");
-    }
-
-    /** Returns the servers that a page tries once it has lost this one, whose host may have failed as a whole. */
-    private List<NodeConfig> selectAlternatives() {
-        return selectServers(configSupplier.get().nodes()).stream()
-                .filter(server -> !server.name().equals(node.name()))
-                .sorted(Comparator.comparing(server -> server.host().equals(node.host())))
-                .limit(MAX_ALTERNATIVE_COUNT)
+    /** Redirects to the first server from {@code serverIndex} on that accepts a connection. */
+    private static void redirectToConsole(
+            EventLoop executor, HttpExchange exchange, ClusterConfig config, int serverIndex) {
+        List<NodeConfig> servers = orderServersByHost(config.nodes())
+                .limit(MAX_PROBED_SERVER_COUNT)
                 .toList();
+        if (serverIndex == servers.size()) {
+            exchange.sendText(
+                    SERVICE_UNAVAILABLE,
+                    "publishers and relays serve the console, and none of these answers: "
+                            + servers.stream().map(NodeConfig::name).toList() + "\n");
+            return;
+        }
+        PortProbe.probePort(executor, servers.get(serverIndex).getEndpoint(Service.HTTP), isListening -> {
+            if (isListening) {
+                URI uri = config.tls().getHttpUri(servers.get(serverIndex), "/");
+                exchange.setHeader("Location", uri);
+                exchange.sendText(FOUND, "every publisher and relay serves the console, for example " + uri + "\n");
+            } else {
+                redirectToConsole(executor, exchange, config, serverIndex + 1);
+            }
+        });
     }
 
     private void sendFile(HttpExchange exchange, String path) {
-        TlsSettings tls = configSupplier.get().tls();
-        exchange.allowImages(selectAlternatives().stream()
-                .map(server -> tls.getHttpUri(server, "/icon.svg"))
-                .toList());
+        exchange.allowForeignImages();
         Matcher matcher = FILE_PATH.matcher(path);
         try (InputStream file = matcher.matches() ? Console.class.getResourceAsStream("/console" + path) : null) {
             if (file == null) {
@@ -171,8 +185,6 @@ public final class Console {
                 Topology.VERSION,
                 "server",
                 node.name(),
-                "alternatives",
-                selectAlternatives().stream().map(NodeConfig::name).toList(),
                 "time_ms",
                 System.currentTimeMillis())));
         Watchers current = watchers == null ? startWatchers() : watchers;
@@ -206,6 +218,7 @@ public final class Console {
 
     private void applyConfig(ClusterConfig config) {
         appliedConfig = config;
+        eventExchange.recordAdditions(config);
         if (watchers != null) {
             watchers.nodes().applyConfig(config);
             watchers.books().applyConfig(config);

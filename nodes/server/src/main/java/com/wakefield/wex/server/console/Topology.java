@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 /** Describes the cluster's configuration to a page. */
 final class Topology {
     /** The version of all of a page's events. A page that was loaded from another version reloads itself. */
-    static final int VERSION = 2;
+    static final int VERSION = 3;
 
     private Topology() {}
 

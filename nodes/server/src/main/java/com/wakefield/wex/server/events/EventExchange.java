@@ -12,6 +12,8 @@ import com.wakefield.wex.server.http.HttpServer;
 import com.wakefield.wex.server.http.NodeAccess;
 import com.wakefield.wex.server.http.NodeStreams;
 import com.wakefield.wex.transport.EventRecorder.Kind;
+import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 
 /**
@@ -27,11 +29,14 @@ public final class EventExchange {
 
     private final EventStore store;
     private final String ownName;
+    private final Set<String> knownNodeNames;
     private final EventStreams servedStreams = new EventStreams();
     private final NodeStreams<NodeObserver> collectedStreams;
 
-    /** Adds the route to {@code server}. */
-    public EventExchange(HttpServer server, NodeAccess access, EventStore store, String ownName) {
+    /** Adds the route to {@code server}. {@code knownNodeNames} starts empty, and is kept from one day to the next. */
+    public EventExchange(
+            HttpServer server, NodeAccess access, EventStore store, String ownName, Set<String> knownNodeNames) {
+        this.knownNodeNames = knownNodeNames;
         this.store = store;
         this.ownName = ownName;
         this.collectedStreams = new NodeStreams<>(server.getExecutor(), access, PATH, NodeObserver::new);
@@ -46,6 +51,19 @@ public final class EventExchange {
         collectedStreams.followNodes(config.nodes().stream()
                 .filter(node -> !node.name().equals(ownName))
                 .toList());
+    }
+
+    /** Records the nodes that {@code config} adds. Each has one such event, whichever nodes record it. */
+    public void recordAdditions(ClusterConfig config) {
+        List<String> names = config.nodes().stream().map(NodeConfig::name).toList();
+        for (String name : names) {
+            if (!knownNodeNames.isEmpty() && !knownNodeNames.contains(name)) {
+                store.addEvent(ClusterEvent.create(
+                        name + "/addition", System.currentTimeMillis(), Kind.ADDITION, name, name + " has been added"));
+            }
+        }
+        knownNodeNames.clear();
+        knownNodeNames.addAll(names);
     }
 
     public void stopCollecting() {

@@ -13,10 +13,8 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import java.net.URI;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
 
 /** A GET request and its response. Use it on the HTTP thread. */
 @SuppressWarnings("FutureReturnValueIgnored") // Netty closes a channel whose operation fails.
@@ -48,13 +46,9 @@ public final class HttpExchange {
         return target.parameters().getOrDefault(name, List.of()).stream().findFirst();
     }
 
-    /** Lets the page of this response also load the images at {@code uris}. */
-    public void allowImages(List<URI> uris) {
-        setHeader(
-                "Content-Security-Policy",
-                uris.stream()
-                        .map(uri -> " " + uri)
-                        .collect(Collectors.joining("", CONTENT_SECURITY_POLICY + "; img-src 'self'", "")));
+    /** Lets the page of this response load images from any server, as it must from nodes that are added later. */
+    public void allowForeignImages() {
+        setHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY + "; img-src 'self' http: https:");
     }
 
     public void setHeader(String name, Object value) {

@@ -3,6 +3,7 @@ package com.wakefield.wex.server.monitor;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 
+import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.config.NodeConfig;
@@ -30,6 +31,7 @@ import java.util.function.Supplier;
 public final class NodeMonitor {
     public static final String SAMPLES_PATH = "/samples";
 
+    private final EventLoop loop;
     private final Supplier<ClusterConfig> configSupplier;
     private final NodeKind kind;
     private final List<String> nodeLabels;
@@ -49,6 +51,7 @@ public final class NodeMonitor {
             NodeConfig nodeConfig,
             Path dataDirectory,
             Consumer<MetricSink> eventMetrics) {
+        this.loop = loop;
         this.configSupplier = configSupplier;
         this.kind = nodeConfig.kind();
         this.nodeLabels = NodeGroups.getLabels(configSupplier.get(), nodeConfig);
@@ -83,6 +86,9 @@ public final class NodeMonitor {
     public void startSampling(Node node) {
         healthMonitor.startSampling(node);
         reader.attachNode(node);
+        if (kind == NodeKind.GATEWAY && node instanceof ManagedNode gateway) {
+            new OutageRecorder(loop, configSupplier.get().getPartitionCount(), gateway::lacksPartition).start();
+        }
     }
 
     /**
