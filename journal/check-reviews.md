@@ -471,3 +471,38 @@ On 9b45613, two of seeds 1 to 100,000 fail. The readings below come from their t
 The fault model was wrong. The lasting faults promise availability only without another failure, and the simulator waited only for failed syncs that were stalled. But a failed background sync of a segment
 stops its replica at the next sync of the appended bytes, however late. A process in that state is now restarted before the lasting faults begin, one at a time. No check has changed.
 With only this change on d7052dd, the seed restarts that replica at 6,088 ms and passes; without it, it fails as above.
+
+## Histories, logins, deadlines, freshness, auctions and attributes
+
+This covers the changes to tests, checker rules, the simulator and planted bugs from 492e18a9 to 78754853. The verdicts are model-labelled. They come from reading the diff, and from single runs where a number is given.
+Changes that are not listed were as strict. New tests and the reference matcher's new rules were not reviewed.
+
+### Weaker without a reason, and restored
+
+| Change | Outcome |
+|---|---|
+| The catch-up limit after a relay pause of 700 ms rose from 1.4 to 1.5 s after a failure at 1,431 ms | It takes 1,430 ms, so 1.4 s is an expected failure of [bug 416](bugs/416-catch-up-after-paused-relays.md). A first run passed, but had a changed `MockPartition` |
+| The expected failure for one second after a pause of 600 ms became a limit, without a fix | [Bug 416](bugs/416-catch-up-after-paused-relays.md) |
+| The expected failure for a false busy from a FIX shard without start records was deleted, and no test replaced it | [Bug 417](bugs/417-fix-busy-after-lost-start-records.md) |
+| `SyncedOverloadTest`'s stream with 8 ms syncs ran with the default allowance of 25 ms | It passes with 20. Two syncs, 16 ms, are [bug 418](bugs/418-fix-orders-wait-past-two-syncs.md). One sync cannot be required: the fix of bug 8 refuses an order that waits for a second one then |
+| The gateway's `OverloadTest`, `ReconnectionTest`, `OrderFloodTest` and `CancelFloodTest` got the default allowance without an edit | They pass with 0, 0, and their links' 2 and 3 ms (mean and longest delay). The last fails with 2, because the excess is reported as `queuedUs` |
+| The planted bug `forget-the-wait-in-a-fix-shard` was removed, although its code remains | Restored, with a test at the default allowance that catches it |
+
+### Weaker, and required
+
+| Change | The rule that requires it |
+|---|---|
+| FIX `OverloadTest`: distant nodes get their round trip as allowance, and the 36 ms pause has fixed links. `OrderAgeTest`'s new link gets 20 ms; two tests get 1 ms for their links | The wire and pauses count toward the deadline, so a pause within a link's jitter is transit |
+| `wex check` allows the stated deadline, and does not time remote FIX orders by default. `CheckAllowanceIT` bounds the shortest recorded delay instead of the longest | The same; the library adds its measured round trip. Remote FIX orders were timed before, with 250 ms for a retransmission |
+| `FEED_CATCH_UP` does not count the subscriber thread's unread time, which made a run inconclusive before. `CatchUpTest` allows stale books during a backlog | Freshness is judged on the reader's clock. `FEED_STALE_MARK` became stricter |
+| Refusal tests name `highestSentOrderId`; `ReconnectionTest` expects `BUSY` for resends; four planted bugs of resends and path delays were replaced | A resend never trades, and only such a login is protected |
+| The tests of held and stale logins were deleted. `OrderIT` checks a flag instead of login numbers | A login counts where it was confirmed |
+| Two `ForeignDataTest` cases no longer resume unaided; the expected failures of bugs 256 and 344 assert a choice and a limit | A cold election refuses a history that no peer has recorded; data that is on no disk stays lost |
+| The expected failures of bugs 2, 3, 4, 10, 16, 75 and 342, and bug 13's reused ClOrdID of a cancel, assert their limits | Their reviewed arguments; a cancel is never refused while its partition is up |
+| `CancelFinalityChecker` exempts auction fills, and `InvariantValidator` books that are not open or have unfinished mass cancels | A history does not show which was sequenced first; the journal replay checks it. The exemption is wider than needed: it also covers fills after the mass cancel's answer |
+| `REQUEST_INTEGRITY` accepts either ID in a cancel's answer | Bug 410 |
+| The simulator restarts a process with a failed segment sync before the lasting faults | Those promise availability only without a second failure (bug 4). No check changed |
+
+`MockPartition`'s shorter inputs are as strict: they keep the earlier workload's bytes, and real journals are packed. With 8 more bytes per order, `ItchIsolationTest` fails, so its margin is small.
+
+`ReleasedClientIT` no longer runs the libraries of d91f78b and fbfc45e. Only d7052dd's is required to work, and nothing now shows whether the other two do.

@@ -50,7 +50,7 @@ the same data on all nodes that are up, but need different answers.
 | Reached only a partition that is now down, and the ClOrdID returns in a cancel for another (`shouldRunACancelWhoseClOrdIdOnlyAnUnavailablePartitionKnowsAndKeepThatOrder`) | If the ClOrdID is new, the cancel must run without waiting for that partition. Copying each ClOrdID to all partitions first would make every order depend on all of them |
 | Was answered by the shard alone, as with busy | Only the lost journals had it. A reply that waited for a partition could not be sent when that is down or overloaded, which is what busy reports. The repeat is the first effect |
 
-A shard that has lost its start records too looks new, and starts without the command. A repeated order for a partition that is down can then get busy although its first copy took effect. If no partition that is up has seen the session, the nodes that are up hold the same data as before its first Logon
+A shard that has lost its start records too looks new, and starts without the command. A repeated order for a partition that is down can then get busy although its first copy took effect, which is open as [bug 417](417-fix-busy-after-lost-start-records.md). If no partition that is up has seen the session, the nodes that are up hold the same data as before its first Logon
 of an ordinary day, when busy is right (bug 303). If one has, it reveals the loss unless a failover has taken a login number (bug 353). Login numbers that start
 lower in each later journal would close that gap, but not the first; they were not built.
 

@@ -1,7 +1,7 @@
 # Bug 124: three books were late in a surge without faults
 
 Status: fixed by [confirmations on the reader's clock](../feed-freshness.md), and by a record of the generator's unread time. The tests are `SlowPathTest`, `FreshnessTest` and `FeedPromisesTest`.
-One part is a stated limit: while all relays are paused they send nothing, so the pause adds to a catch-up. The rest of this file is the investigation before that fix, and names the tests of that time.
+One part stays open as [bug 416](416-catch-up-after-paused-relays.md): while all relays are paused they send nothing, so the pause adds to a catch-up. The rest of this file is the investigation before that fix, and names the tests of that time.
 
 **Found by.** A regression check with `wex load --profile surge --rate 1500000 --seconds 20 --subscribers 2500`.
 

@@ -343,3 +343,6 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [404](404-backdated-entry.md) | fixed | An entry is backdated over a pause of the primary |
 | [414](414-order-without-a-backup.md) | fixed | An idle primary sequences an order 100 ms after both backups died |
 | [415](415-late-acknowledgements-in-an-overload.md) | open | In an overload, acknowledgements are more than 5 ms later |
+| [416](416-catch-up-after-paused-relays.md) | open | A slow subscriber misses the second after a pause of all relays |
+| [417](417-fix-busy-after-lost-start-records.md) | open | A FIX shard without start records answers busy to an order that took effect |
+| [418](418-fix-orders-wait-past-two-syncs.md) | open | FIX orders miss a deadline that covers two syncs |

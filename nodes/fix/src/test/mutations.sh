@@ -12,6 +12,9 @@ test=fix.OverloadTest#shouldRefuseOrdersButNotCancelsThatQueuedForSlowBackups \
 test=fix.OverloadTest#shouldReportTheWaitInTheShardAndAddItToTheWaitAtTheOrderGateway \
   define_mutation forget-the-deadline-in-a-fix-shard NativeLink \
   '.deadlineNs(gatewayDeadlineNs)' ''
+test=fix.OverloadTest#shouldReportTheWaitAtASlowPrimaryWithTheDefaultAllowance \
+  define_mutation forget-the-wait-in-a-fix-shard NativeLink \
+  '.queuedUs(queuedUs)' '.queuedUs(0)'
 test=fix.OverloadTest#shouldRefuseOrdersButNotCancelsThatWaitedInThePausedProxyOfABackup \
   define_mutation forget-the-wait-in-a-fix-proxy SocketProxy \
   'member.getArrivalNs()' 'loop.getNowNs()'

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.fix.message.WexTags;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -240,20 +242,43 @@ class OverloadTest {
         // The smallest allowance that covers the links' 0.1 ms.
         restartExchange(1, 1);
         TestInitiator member = exchange.logOn("fix-1");
+
+        sendOrdersToSlowPrimary(member, 2_000);
+
+        // An iteration takes 1 ms, and reads 135 to 145 orders.
+        assertThat(countAcceptedOrders(member, 2_000)).isBetween(4 * 135, 5 * 145);
+        member.enterOrder("11=after the overload");
+    }
+
+    /** With this allowance, a later node cannot derive the wait from the order's deadline. */
+    @Test
+    void shouldReportTheWaitAtASlowPrimaryWithTheDefaultAllowance() {
+        restartExchange(1, ClusterSettings.DEFAULTS.transitAllowanceMs());
+        TestInitiator member = exchange.logOn("fix-1");
+
+        sendOrdersToSlowPrimary(member, 2_000);
+
+        assertThat(Stream.generate(() -> member.expectMessage("35=8"))
+                        .limit(2_000)
+                        .filter(answer -> answer.get(FIX44Tags.ExecType).equals("0"))
+                        .mapToInt(answer -> Integer.parseInt(answer.getOrDefault(WexTags.QUEUED_MICROS, "0")))
+                        .max()
+                        .orElseThrow())
+                .as("the highest QueuedMicros")
+                .isBetween(3_500, 5_000);
+    }
+
+    /** Makes each of the primary's next 40 iterations take 1 ms. */
+    private void sendOrdersToSlowPrimary(TestInitiator member, int orderCount) {
         SimulatedProcess primary = exchange.getProcess(exchange.getFixPrimary());
         primary.pause();
         primary.setIterationListener(primary::pause);
-        sendOrders(member, 0, 2_000);
-
+        sendOrders(member, 0, orderCount);
         for (int iterationCount = 0; iterationCount < 40; iterationCount++) {
             exchange.runForMs(1);
             primary.resume();
         }
         primary.setIterationListener(() -> {});
-
-        // An iteration takes 1 ms, and reads 135 to 145 orders.
-        assertThat(countAcceptedOrders(member, 2_000)).isBetween(4 * 135, 5 * 145);
-        member.enterOrder("11=after the overload");
     }
 
     @Test

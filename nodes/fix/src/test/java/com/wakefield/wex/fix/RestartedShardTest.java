@@ -11,6 +11,7 @@ import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.List;
@@ -315,6 +316,16 @@ class RestartedShardTest extends RestartedShardTestBase {
         member.expectMessage("150=0");
         member.expectMessage("150=4|11=cancel");
         member.enterOrder("11=A");
+    }
+
+    @Test
+    @ExpectedFailure(bug = 417, message = "5002=\"107\"")
+    void shouldNotAnswerBusyToARepeatAfterTheLossOfTheStartRecords() {
+        restartShardWithoutRevealingTheLoss();
+
+        member.sendOrder("11=Z|55=ZETA");
+
+        member.expectMessage("150=8|11=Z|5002=107");
     }
 
     @Test

@@ -6,6 +6,7 @@ import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.fix.message.WexTags;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Node;
 import java.util.List;
@@ -104,13 +105,23 @@ class SyncedOverloadTest {
 
     @Test
     void shouldAcceptAStreamOfOrdersWithSteadySlowSyncs() {
-        startExchange(ClusterSettings.DEFAULTS.transitAllowanceMs());
+        assertStreamIsAcceptedWith8MsSyncs(20);
+    }
+
+    @Test
+    @ExpectedFailure(bug = 418, message = "the accepted orders")
+    void shouldAcceptAStreamOfOrdersWithAnAllowanceOfTwoSyncs() {
+        assertStreamIsAcceptedWith8MsSyncs(16);
+    }
+
+    private void assertStreamIsAcceptedWith8MsSyncs(int transitAllowanceMs) {
+        startExchange(transitAllowanceMs);
         exchange.getConfig()
                 .getFixGateways(0)
                 .forEach(node -> exchange.getDisk(node).setSyncLatencyNs(8_000_000));
         countAcceptedOrders(1_000, 1);
 
-        assertThat(countAcceptedOrders(800, 1)).isEqualTo(800);
+        assertThat(countAcceptedOrders(800, 1)).as("the accepted orders").isEqualTo(800);
     }
 
     @Test

@@ -3,8 +3,6 @@ package com.wakefield.wex.gateway;
 import static com.wakefield.wex.gateway.TestExchange.ACME;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.config.ClusterSettings;
-import com.wakefield.wex.config.SettingsTable;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
@@ -19,12 +17,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class CancelFloodTest {
+    /** The transit allowance is the longest delay of the injected link: 2 ms plus 50% jitter. */
     @AutoClose
     private final TestExchange exchange = new TestExchange(
-            2,
-            SettingsTable.replaceValue(ClusterSettings.DEFAULTS, "reserved_orders", "0"),
-            GatewayNode.MAX_TOTAL_BUFFERED_BYTES,
-            new LogSizes(16 << 20, 8 << 20));
+            2, TestExchange.createSettings(3), GatewayNode.MAX_TOTAL_BUFFERED_BYTES, new LogSizes(16 << 20, 8 << 20));
 
     @ParameterizedTest
     @EnumSource(names = {"CANCEL", "MASS_CANCEL"})

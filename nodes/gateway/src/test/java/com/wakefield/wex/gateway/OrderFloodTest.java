@@ -4,8 +4,6 @@ import static com.wakefield.wex.gateway.TestExchange.ACME;
 import static com.wakefield.wex.gateway.TestExchange.ZETA;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.config.ClusterSettings;
-import com.wakefield.wex.config.SettingsTable;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.replication.log.LogSizes;
@@ -17,10 +15,7 @@ class OrderFloodTest {
     /** As in production, the cache holds a gateway's whole window, so that matching does not wait for paced reads. */
     @AutoClose
     private final TestExchange exchange = new TestExchange(
-            2,
-            SettingsTable.replaceValue(ClusterSettings.DEFAULTS, "reserved_orders", "0"),
-            GatewayNode.MAX_TOTAL_BUFFERED_BYTES,
-            new LogSizes(256 * 1024, 4 << 20));
+            2, TestExchange.createSettings(2), GatewayNode.MAX_TOTAL_BUFFERED_BYTES, new LogSizes(256 * 1024, 4 << 20));
 
     private final TestMember member = exchange.logIn(1);
     private final TestMember otherMember = exchange.logIn(2);

@@ -3,7 +3,6 @@ package com.wakefield.wex.gateway;
 import static com.wakefield.wex.gateway.TestExchange.ACME;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.SettingsTable;
 import com.wakefield.wex.gateway.TestMember.Received;
@@ -30,9 +29,7 @@ class OverloadTest {
     private final TestExchange exchange = new TestExchange(
             2,
             SettingsTable.replaceValue(
-                    SettingsTable.replaceValue(ClusterSettings.DEFAULTS, "reserved_orders", "0"),
-                    "max_sweep_orders",
-                    Integer.toString(SWEPT_ORDER_COUNT)),
+                    TestExchange.createSettings(0), "max_sweep_orders", Integer.toString(SWEPT_ORDER_COUNT)),
             GatewayNode.MAX_TOTAL_BUFFERED_BYTES);
 
     private final TestMember member = exchange.logIn(1);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.client.TradingSession;
-import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
@@ -23,7 +22,7 @@ class ReconnectionTest {
 
     @AutoClose
     private final TestExchange exchange = new TestExchange(
-            1 + RECONNECTING_SESSION_COUNT, ClusterSettings.DEFAULTS, GatewayNode.MAX_TOTAL_BUFFERED_BYTES);
+            1 + RECONNECTING_SESSION_COUNT, TestExchange.createSettings(0), GatewayNode.MAX_TOTAL_BUFFERED_BYTES);
 
     private final List<Integer> acceptedSessions = new ArrayList<>();
     private final List<TradingSession> sessions = new ArrayList<>();

@@ -5,10 +5,12 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,7 +30,18 @@ class SlowReaderCatchUpTest {
         assertCatchUpWithinLimit(pauseMs, CATCH_UP_LIMIT_MS);
     }
 
-    /** The documented limit: no credit window lets a reader catch up while no relay sends. */
+    @Test
+    @ExpectedFailure(bug = 416, message = "the longest catch-up in ms")
+    void shouldCatchUpWithinTheLimitIfAllRelaysPauseFor600Ms() {
+        assertCatchUpWithinLimit(600, CATCH_UP_LIMIT_MS);
+    }
+
+    @Test
+    @ExpectedFailure(bug = 416, message = "the longest catch-up in ms")
+    void shouldCatchUpWithin1400MsIfAllRelaysPauseFor700Ms() {
+        assertCatchUpWithinLimit(700, 1_400);
+    }
+
     @ParameterizedTest
     @CsvSource({"500,1000", "600,1400", "700,1500"})
     void shouldCatchUpWithinTheDocumentedTimeIfAllRelaysPauseLonger(int pauseMs, long limitMs) {
