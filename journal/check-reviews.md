@@ -474,7 +474,7 @@ With only this change on d7052dd, the seed restarts that replica at 6,088 ms and
 
 ## Histories, logins, deadlines, freshness, auctions and attributes
 
-This covers the changes to tests, checker rules, the simulator and planted bugs from 492e18a9 to 78754853. The verdicts are model-labelled. They come from reading the diff, and from single runs where a number is given.
+This covers the changes to tests, checker rules, the simulator and planted bugs from 492e18a9 to 8747fb69. The verdicts are model-labelled. They come from reading the diff, and from single runs where a number is given.
 Changes that are not listed were as strict. New tests and the reference matcher's new rules were not reviewed.
 
 ### Weaker without a reason, and restored
@@ -506,3 +506,6 @@ Changes that are not listed were as strict. New tests and the reference matcher'
 `MockPartition`'s shorter inputs are as strict: they keep the earlier workload's bytes, and real journals are packed. With 8 more bytes per order, `ItchIsolationTest` fails, so its margin is small.
 
 `ReleasedClientIT` no longer runs the libraries of d91f78b and fbfc45e. Only d7052dd's is required to work, and nothing now shows whether the other two do.
+
+`MarketMonitorTest` now expects the member of a kill switch in the console's events. That is weaker: it was a requested feature, but no contract needs it, and the console has no login.
+Whoever reaches a node's HTTP port learns which member is blocked. It was not reverted.
