@@ -82,7 +82,7 @@ class AdminCommandsIT extends SystemTestBase {
         runAdmin("next-day 2999-01-02 --partitions 1");
         runAdmin("open");
 
-        assertThat(runAdmin("status")).matches(".*\n0 +29990102 +open +3 +0 +0 +ZETA +member-2\n");
+        assertThat(runAdmin("status")).matches(".*\n0 +29990102 +open +3 +0 +0 +ZETA +member-2 +-\n");
         enterFirstOrder("order enter --dir desk buy 1 NEWCO 5");
     }
 
