@@ -74,3 +74,14 @@ are summed per 100 ms. An exact tape would need the ITCH feed of a whole partiti
 | Archive; git URL | 4, the default 20,000/s | Both clean |
 
 The systemd unit passes `systemd-analyze verify`, but has not run under systemd.
+
+## Measured costs
+
+Measured on 14 busy, shared cores with JDK 17:
+
+| | Measured |
+|---|---|
+| From killing or freezing a primary until the page shows its successor | 117-305 ms (10 runs, 21 nodes, 10,000 messages/s) |
+| Event loop time per read | about 0.1 ms on a replica or gateway, 0.6 ms on a publisher with 2,000 symbols |
+| Garbage | 0.2 MB per scrape, 0.5 MB with TLS; 20 kB/s while a console is open |
+| A console of 1,000 mock nodes | 14-18% of a core on the serving node |

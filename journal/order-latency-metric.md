@@ -70,3 +70,13 @@ On quiet 8-core machines, 40 s runs, as generator / `/metrics` / page. The busy 
 
 So the page is within a quarter where the slow answers are well over 1% of all, and too low where they are about 1%. Two causes have not been separated: the generator's figure covers
 the whole run, its cold start included, and it includes the generator's own delay in reading a burst of replies.
+
+## The console's accuracy
+
+`benchmarks/console-accuracy TARGET PAUSE_MS` pauses nodes once a second at 20,000 messages/s and compares the figures. On 32 busy, shared cores with JDK 17:
+
+| Paused | Runs | Busy share, `wex load` | Console | p99 of answered requests, `wex load` | Console |
+|---|---|---|---|---|---|
+| Both backups, 60 ms | 4 of 40 s | 4.0-4.7% | 4.0-4.7% | 56-57 ms | 55-58 ms |
+| The primary, 30 ms | 1 of 40 s | 2.6% | 2.6% | 22 ms | 21 ms |
+| One of two gateways, 60 ms | 3 of 10 s | 1.8, 2.5, 18% | 1.9, 2.5, 19% | 22, 28, 64 ms | 17, 22, 48 ms |
