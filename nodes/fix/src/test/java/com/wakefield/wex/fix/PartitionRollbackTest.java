@@ -3,6 +3,7 @@ package com.wakefield.wex.fix;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.client.TradingSession;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
@@ -14,10 +15,12 @@ import com.wakefield.wex.protocol.codec.TimeInForce;
 import com.wakefield.wex.replication.JournalSummary;
 import com.wakefield.wex.replication.LastRecovery;
 import com.wakefield.wex.replication.RecoveryEvidence;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -115,6 +118,57 @@ class PartitionRollbackTest {
 
             member.enterOrder("11=Z|55=ZETA");
         }
+    }
+
+    @Test
+    @ExpectedFailure(bug = 420, message = "ExecIDs after the restore")
+    void shouldNotReuseAnExecIdAfterTheShardIsRestoredWithItsPartition() {
+        try (TestExchange exchange = new TestExchange()) {
+            TestInitiator seller = exchange.logOn("fix-2");
+            String voidExecId = loseFillInRestore(exchange, seller);
+
+            seller.sendOrder("11=real|54=2|38=44");
+            List<Map<Integer, String>> messages = seller.readMessagesFor(1_000);
+
+            assertThat(messages).anyMatch(message -> "44".equals(message.get(FIX44Tags.LastQty)));
+            assertThat(messages)
+                    .as("ExecIDs after the restore")
+                    .map(message -> message.get(FIX44Tags.ExecID))
+                    .doesNotContain(voidExecId);
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = 420, message = "a News or a trade cancel")
+    void shouldAnnounceAVoidFillAfterTheShardIsRestoredWithItsPartition() {
+        try (TestExchange exchange = new TestExchange()) {
+            TestInitiator seller = exchange.logOn("fix-2");
+            String voidExecId = loseFillInRestore(exchange, seller);
+
+            assertThat(seller.readMessagesFor(5_000))
+                    .as("a News or a trade cancel")
+                    .anyMatch(message -> "B".equals(message.get(FIX44Tags.MsgType))
+                            || voidExecId.equals(message.get(FIX44Tags.ExecRefID)));
+        }
+    }
+
+    /** Restores all disks to before a fill of {@code seller}, logs it on with a reset, and returns that ExecID. */
+    private static String loseFillInRestore(TestExchange exchange, TestInitiator seller) {
+        List<NodeConfig> nodes = exchange.getConfig().nodes();
+        exchange.logOn("fix-1").enterOrder("11=bid");
+        exchange.runForMs(1_000);
+        List<SimulatedDisk.Image> images =
+                nodes.stream().map(node -> exchange.getDisk(node).createImage()).toList();
+        seller.enterOrder("11=void|54=2|38=30");
+        String voidExecId = seller.expectMessage("150=F|32=30").get(FIX44Tags.ExecID);
+
+        exchange.getProcesses(nodes).forEach(SimulatedProcess::crash);
+        nodes.forEach(node -> exchange.getDisk(node).restoreImage(images.get(nodes.indexOf(node))));
+        nodes.forEach(exchange::startNode);
+        exchange.waitUntilReady();
+        exchange.runForMs(3_000);
+        seller.logOnWithReset();
+        return voidExecId;
     }
 
     private static JournalSummary readJournal(TestExchange exchange, NodeConfig replica) {

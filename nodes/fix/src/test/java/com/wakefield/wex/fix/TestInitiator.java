@@ -16,6 +16,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.regex.Matcher;
@@ -106,6 +107,14 @@ class TestInitiator {
         Map<Integer, String> message = unreadMessages.remove();
         assertThat(message).containsAllEntriesOf(FixText.parseFields(expected));
         return message;
+    }
+
+    /** Runs for {@code durationMs}, and removes and returns all unread messages. */
+    List<Map<Integer, String>> readMessagesFor(long durationMs) {
+        exchange.runForMs(durationMs);
+        List<Map<Integer, String>> messages = List.copyOf(unreadMessages);
+        unreadMessages.clear();
+        return messages;
     }
 
     void expectLogout(String expectedText) {

@@ -22,7 +22,9 @@ import java.util.function.BooleanSupplier;
 final class SimulatedFeed implements AutoCloseable {
     final Simulation simulation;
     final ClusterConfig cluster;
-    final MockPartition partition;
+
+    /** A test may replace it while the replicas are down. */
+    MockPartition partition;
 
     private final MockPartition secondPartition = new MockPartition(List.of(TestClusters.SECOND_PARTITION_LISTING));
     private final Map<String, SimulatedProcess> processes = new LinkedHashMap<>();
