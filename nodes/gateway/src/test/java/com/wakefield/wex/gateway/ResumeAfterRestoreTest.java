@@ -15,6 +15,7 @@ import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.SettingsTable;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import java.util.Collections;
 import java.util.List;
@@ -91,6 +92,23 @@ class ResumeAfterRestoreTest {
         for (int attempt = 0; attempt < 2; attempt++) {
             assertThat(restartBuyer(getBuyersNumbers()).getTerminationCause()).contains("report that does not exist");
         }
+    }
+
+    @Test
+    @ExpectedFailure(bug = 424, message = "the login from a lost report is rejected")
+    void shouldRejectAReusedNumberAfterALoginThatNamedNoPosition() {
+        reuseReportNumbers(List.of(buyer), 1);
+        List<StreamPosition> positions = getBuyersNumbers();
+        TestMember orderCommand = exchange.connect(exchange.createOptions(1, ReplayStart.LOGIN, List.of()));
+        exchange.waitUntil(orderCommand.getSession()::isCaughtUp);
+        orderCommand.getProcess().crash();
+
+        TestMember nextRun = restartBuyer(positions);
+
+        assertThat(nextRun.isTerminated())
+                .as("the login from a lost report is rejected")
+                .isTrue();
+        assertThat(nextRun.getTerminationCause()).contains("report that does not exist");
     }
 
     @Test
