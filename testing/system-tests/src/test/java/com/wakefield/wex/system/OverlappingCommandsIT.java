@@ -144,7 +144,8 @@ class OverlappingCommandsIT extends SystemTestBase {
             killNodes(findNodes(hasField("partition", 0)));
             String report =
                     runWex("admin recover-partition --dir D --partition 0").strip();
-            String recover = "recover-partition --partition 0 " + report.substring(report.lastIndexOf("--confirm"));
+            String recover =
+                    "recover-partition --partition 0 --void-tail " + report.substring(report.lastIndexOf("--confirm"));
 
             // The failures are repeated in this order, so the third command finds partition 0 running.
             runTogether(List.of(recover, recover, "add-member added-" + number)).forEach(this::repeatCommand);
