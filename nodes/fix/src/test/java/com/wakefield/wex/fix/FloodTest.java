@@ -23,6 +23,7 @@ class FloodTest {
     private static final long MESSAGE_COST_NS = 30_000;
     private static final long SLOW_MESSAGE_COST_NS = 10 * MESSAGE_COST_NS;
     private static final int LIGHT_ORDER_COUNT = 40;
+    private static final int BACKLOG_TIMEOUT_MS = 2_000;
 
     private final TestExchange exchange =
             new TestExchange(new LogSizes(8 << 20, 4 << 20), Map.of("snapshot_interval_bytes", "1000000000"));
@@ -64,6 +65,10 @@ class FloodTest {
             exchange.runForMs(1);
         }
 
+        // Only a new run starts the timer that resumes the primary, which may have a backlog left.
+        for (int timeMs = 0; timeMs < BACKLOG_TIMEOUT_MS; timeMs++) {
+            exchange.runForMs(1);
+        }
         assertThat(Stream.generate(() -> member.expectMessage("35=8").get(FIX44Tags.ExecType))
                         .limit(LIGHT_ORDER_COUNT)
                         .filter("0"::equals)

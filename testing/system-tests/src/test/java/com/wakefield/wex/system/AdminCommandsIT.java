@@ -59,7 +59,8 @@ class AdminCommandsIT extends SystemTestBase {
 
         startWex("admin next-day 2999-01-01 --dir desk").expectFailure("is not closed");
         assertThat(TextFiles.read(Path.of(runAdmin("close").strip())))
-                .matches("time,match_id,.*\n.*Z,\\d+,ZETA,\\d+,10.25,30,sell,member-1,1,2,\\d+,member-2,2,1,\\d+,{8}\n");
+                .matches(
+                        "time,match_id,.*\n.*Z,\\d+,ZETA,\\d+,10.25,30,sell,member-1,1,2,\\d+,member-2,2,1,\\d+,{8}\n");
         assertThat(runWex("order reports --dir D")).containsPattern("canceled .*quantity=70 .* reason=market-closed");
     }
 

@@ -164,7 +164,8 @@ abstract class DisasterTestBase extends SystemTestBase {
     }
 
     private String readFixLog() throws IOException {
-        return Files.readString(workingDirectory.resolve("fix-log/FIX.4.4-fix-1-WEX-" + workingDirectory.getFileName() + ".messages.log"));
+        return Files.readString(workingDirectory.resolve(
+                "fix-log/FIX.4.4-fix-1-WEX-" + workingDirectory.getFileName() + ".messages.log"));
     }
 
     private static String getField(Message message, int tag) {
