@@ -248,6 +248,8 @@ class RecoverPartitionIT extends SystemTestBase {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20L * busyCount));
             runLoopUntil(member::isLoggedIn);
             member.enter(++lastOrderId, Symbols.encode("ACME"), Side.BUY, 100, Prices.parse(price), TimeInForce.DAY);
+            // The first poll would send the order after its deadline.
+            loop.runOnce(0);
             runLoopUntil(() -> member.getUnansweredCount() == 0);
         }
         return lastOrderId;
