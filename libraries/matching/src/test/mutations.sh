@@ -86,6 +86,6 @@ test=matching.AuctionRulesTest#shouldKeepTheFillsOfASequencedAuctionWhileOtherSy
 test=matching.AuctionRulesTest#shouldDoubleTheCollarAfterEachExtension \
   define_mutation open-a-crossed-book AuctionRunner \
   'pricer.leavesBookCrossed()' 'false'
-test=matching.AuctionPriceTest \
+test=matching.AuctionRulesTest#shouldChooseTheHighestPriceWithABuySurplus \
   define_mutation lowest-price-with-a-buy-surplus AuctionPricer \
   'Math.max(highestWithBuySurplus, price)' 'highestWithBuySurplus == NO_PRICE ? price : highestWithBuySurplus'

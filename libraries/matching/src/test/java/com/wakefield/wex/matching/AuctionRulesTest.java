@@ -39,6 +39,16 @@ class AuctionRulesTest extends EngineFixture {
     }
 
     @Test
+    void shouldChooseTheHighestPriceWithABuySurplus() {
+        sendInput(AuctionInputs.encodePreOpen());
+        enterBuy(1, 150, "10.20");
+        enterSell(1, 100, "9.90");
+
+        assertThat(engine.computeImbalance(engine.findBook(ACME))).hasToString("OPENING 100@10.20 surplus 50");
+        assertThat(openAndRunStep()).containsExactly("FILLED #1 100@10.20 leaves=50", "FILLED #1 100@10.20 leaves=0");
+    }
+
+    @Test
     void shouldDoubleTheCollarAfterEachExtension() {
         sendInput(AuctionInputs.encodePreOpen());
         enterBuy(1, 100, "13.00");

@@ -33,7 +33,9 @@ class ValueFileTest {
             assertThat(ValueFile.read(disk, NAME, 3)).containsExactly(8, 9, 10);
             try (DiskFile durable = disk.createDurableView().open(NAME);
                     DiskFile written = disk.open(NAME)) {
-                assertThat(written.getSize()).isEqualTo(durable.getSize());
+                // In a durable view, getSize includes unsynced writes, but read does not.
+                long durableLength = durable.read(ByteBuffer.allocate(4096), 0);
+                assertThat(written.getSize()).isEqualTo(durable.getSize()).isEqualTo(durableLength);
             }
         }
     }
