@@ -14,6 +14,6 @@ test=gateway.DeadlineTest#shouldRefuseNothingWhileAMachineIsStoppedHalfOfTheTime
   define_mutation count-a-pause-as-waiting RunningClock \
   'if (nowNs > pauseStartNs)' \
   'if (nowNs < 0)'
-test=ReplicationScenarioTest#shouldStopSequencingOrdersOnceAnEntryIsOverdue \
+test=gateway.DeadlineTest#shouldLetOnlyTheFirstOrdersOfAStallOfBothBackupsWaitItOut \
   define_mutation forward-into-a-stall QueueDelayController \
   'return getOldestAgeNs(nowNs) - pathDelayNs > MAX_QUEUED_NS;' 'return false;'

@@ -6,7 +6,7 @@ test=fix.FailoverTest#shouldMassCancelBeforeTheReplayOfAShardWithAnEarlierClock 
   '.firstLoginNumber(firstLoginNumber)' '.firstLoginNumber(0)'
 
 # Overload
-test=fix.OverloadTest#shouldRefuseOrdersButNotCancelsThatQueuedForSlowBackups \
+test=fix.OverloadTest#shouldNotForwardAnOrderThatExpiredWhileItWasSaved \
   define_mutation forward-old-fix-orders SessionServer \
   'admission.admitSavedOrder(waitNs)' '0 * admission.admitSavedOrder(waitNs)'
 test=fix.OverloadTest#shouldReportTheWaitInTheShardAndAddItToTheWaitAtTheOrderGateway \

@@ -41,7 +41,7 @@ test=gateway.QueueLimitTest#shouldRefuseAnOrderButNoCancelFromTheSocketOfAPaused
 test=gateway.CancelFloodTest#shouldNotAgeOtherMembersOrdersWhileReadingAFlood \
   define_mutation read-a-flood-without-a-quota MemberConnection \
   'connection.enableReadQuota();' ''
-test=gateway.QueueLimitTest#shouldRefuseAnOrderThatIsResentAfterASlowFailover \
+test=gateway.DeadlineTest#shouldRefuseExactlyTheOrdersThatAPauseHasKeptPastTheirDeadline \
   define_mutation forget-the-deadline-of-a-forwarded-order InputWindow \
   'toPeerTimeNs(deadlineNs)' \
   'toPeerTimeNs(Long.MAX_VALUE / 2)'

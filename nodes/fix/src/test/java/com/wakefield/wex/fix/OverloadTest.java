@@ -58,6 +58,22 @@ class OverloadTest {
         member.expectSilence();
     }
 
+    /** An order gateway would refuse it too, so only the counter shows that the shard did. */
+    @Test
+    void shouldNotForwardAnOrderThatExpiredWhileItWasSaved() {
+        TestInitiator member = exchange.logOn("fix-1");
+        member.enterOrder("11=A");
+        exchange.getFixBackupProcesses().forEach(SimulatedProcess::pause);
+
+        member.sendOrder("11=B");
+        exchange.runForMs(7);
+        exchange.getFixBackupProcesses().forEach(SimulatedProcess::resume);
+
+        member.expectMessage("150=8|11=B|5002=100");
+        assertThat(RecordedMetrics.collectFrom(exchange.getNode(exchange.getFixPrimary())))
+                .containsEntry("fix_local_busy_replies", 1.0);
+    }
+
     @Test
     void shouldAcceptABurstThatQueuesForLessThanTheLimit() {
         TestInitiator member = exchange.logOn("fix-1");
