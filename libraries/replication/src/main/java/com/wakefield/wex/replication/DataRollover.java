@@ -9,7 +9,6 @@ import com.wakefield.wex.transport.DiskTree;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,8 +21,11 @@ import org.slf4j.LoggerFactory;
 final class DataRollover {
     private static final Logger LOG = LoggerFactory.getLogger(DataRollover.class);
     private static final String MARKER_NAME = "rolled-over";
-    static final String INTERRUPTION_CAUSE =
-            "wex admin recover-fix-shard or wex admin recover-partition was interrupted; repeat it";
+
+    /** The whole cause in a marker of an earlier release. */
+    private static final String INTERRUPTION_SUFFIX = "wex admin recover-partition was interrupted; repeat it";
+
+    static final String INTERRUPTION_CAUSE = "wex admin recover-fix-shard or " + INTERRUPTION_SUFFIX;
     private static final Set<String> PERMANENT_NAMES =
             Set.of(DataDirectory.LOCK_FILE_NAME, MARKER_NAME, DataDirectory.FALLBACK_ROOT_NAME, "lost+found");
 
@@ -81,7 +83,7 @@ final class DataRollover {
 
     /** Performs the steps of {@link #replaceFiles} that follow the removal of the replacement. */
     void finishReplacement() {
-        if (HaltMarker.readCause(directory).equals(Optional.of(INTERRUPTION_CAUSE))) {
+        if (HaltMarker.readCause(directory).orElse("").endsWith(INTERRUPTION_SUFFIX)) {
             directory.delete(HaltMarker.FILE_NAME);
             directory.syncDirectory();
         }
