@@ -36,3 +36,24 @@ To provoke failures, the whole suite ran on four CPUs with one, two and four tes
 
 Two risks remain by choice. The one-second limits of `wex check` and `wex chaos` are promises, so a machine that stalls for that long
 fails them. And a single order that falls into an election gets `BUSY`; a retry in the tests would hide one on an idle cluster.
+
+## Stages side by side
+
+A run had grown to 1,413 s on 32 cores. Each module's unit tests delayed the compilation of the next, the system tests began after all of them, and the planted
+bugs came last. `./verify` now builds once without linters, and then runs the linters, the unit tests with the planted bugs, and the system tests at the same time.
+
+| Option | Verdict |
+|---|---|
+| The linting compilation as the only one | It took 153 s, on about two cores, against 24 to 35 s without linters. Every test would wait for it |
+| **A second compilation into `target/lint`** | Chosen. It also keeps a quick build's classes from hiding a linter's finding |
+| Class data sharing for short commands | `admin status` took 1.3 instead of 1.7 s of user time, and two other commands gained less, in single runs. Not built |
+| One system test per three cores | Undecided. On 16 busy cores it starved the unit tests, so it is back at four |
+
+**The whole has not been timed on a quiet machine.** On 16 cores that other work and the hypervisor shared, the unit tests took 15 minutes, and the system tests
+ran only in parts.
+
+Two causes of delay remain. Maven still tests the modules in the order of their dependencies, so `ReferenceEquivalenceTest` and the FIX module hold up all later ones.
+And where Linux groups processes by session, each detached node gets as much CPU time as all the other stages together, whatever their priority.
+
+`FixIT` ran its cases in series, because QuickFIX/J keeps sessions in a static table. New classes with the same CompIDs then closed each other's message stores.
+Each test's sessions now have their own qualifier, and run concurrently.
