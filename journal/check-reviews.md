@@ -509,3 +509,10 @@ Changes that are not listed were as strict. New tests and the reference matcher'
 
 `MarketMonitorTest` now expects the member of a kill switch in the console's events. That is weaker: it was a requested feature, but no contract needs it, and the console has no login.
 Whoever reaches a node's HTTP port learns which member is blocked. It was not reverted.
+
+### Six tests that the merged changes broke
+
+A model-labelled review by reading, by someone who had not changed them, found four as strict as before: `RecoverPartitionIT` runs its event loop before an order's deadline,
+`AdminCommandsIT` expects the new columns, `OverlappingCommandsIT` passes `--void-tail`, and `QuickFixMember` has a session qualifier. Two lose an incidental check.
+`FixText` accepts a RefSeqNum above 31 bits, which the documented limit allows. The FIX `FloodTest` runs 2 s longer, because its harness left the primary paused, so it
+no longer notices reports that are that late.
