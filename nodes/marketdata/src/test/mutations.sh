@@ -30,4 +30,4 @@ test=marketdata.FreshnessTest#shouldStayWhileTheOtherRelayIsNotClearlyFresher \
   define_mutation move-to-a-barely-fresher-relay FeedConnector \
   'roundTripNs < MoveSchedule.RECOVERY_LAG_NS' 'roundTripNs < MoveSchedule.MAX_LAG_NS'
 test=marketdata.ResumeTest#shouldWaitAsLongAsTheRelayIsBehind \
-  define_mutation reject-a-sequence-by-a-stale-book SubscriberSession 'topics.getRecords().isStale(topicIndex)' 'false'
+  define_mutation reject-a-sequence-by-a-stale-book BookTopics '!records.isStale(topicIndex) && ' ''

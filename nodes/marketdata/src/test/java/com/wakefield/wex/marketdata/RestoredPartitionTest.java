@@ -19,7 +19,7 @@ class RestoredPartitionTest {
     private static final int LOST_BID_COUNT = 6;
 
     @AutoClose
-    private final SimulatedFeed feed = new SimulatedFeed(1, 1);
+    private final SimulatedFeed feed = new SimulatedFeed(1, 1, 1);
 
     private final List<SimulatedDisk.Image> images = RESTORED_NODES.stream()
             .map(name -> feed.getDisk(name).createImage())
@@ -45,7 +45,6 @@ class RestoredPartitionTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 422, message = "the book 12 s after the restore")
     void shouldServeTheCurrentBookFromARelayThatOutlivesARestore() {
         SimulatedBrowser browser = subscribeToAcme();
         enterBids(LOST_BID_COUNT, 90_000);
@@ -56,6 +55,21 @@ class RestoredPartitionTest {
         assertThat(readLastBook(subscribeToAcme(), 1_000))
                 .as("the book 12 s after the restore")
                 .contains("'symbol_sequence':0,", "'stale':false");
+    }
+
+    @Test
+    void shouldRejectTheVoidSequenceOfAConnectedSubscriberThroughTwoTiers() {
+        SimulatedBrowser browser = new SimulatedBrowser(feed, "relay-2-0");
+        browser.sendRequest("{'type':'subscribe','symbols':['ACME']}");
+        enterBids(LOST_BID_COUNT, 90_000);
+        readLastBook(browser, 100);
+        restorePartition();
+        enterBids(1, 91_000);
+
+        assertThat(readLastBook(browser, 5_000)).contains("'symbol_sequence':1,", "'stale':false");
+        assertThat(browser.messages)
+                .filteredOn(message -> message.contains("'symbol':'ACME'"))
+                .endsWith("{'type':'rejected','symbol':'ACME','reason':'unknown_sequence'}", readLastBook(browser, 0));
     }
 
     private void restorePartition() {

@@ -1,5 +1,7 @@
 package com.wakefield.wex.marketdata.conflation;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.wakefield.wex.client.feed.Book;
 import java.util.Arrays;
 import org.agrona.collections.Long2LongHashMap;
@@ -22,12 +24,16 @@ public final class BookTopics {
     /** The change time of a version that differs only in its depth or staleness. */
     private static final long NO_EVENT = -1;
 
+    /** Above the delays that a confirmation leaves out: a backup's behind its primary, and those through a sibling. */
+    private static final long MAX_UNCOUNTED_AGE_NS = SECONDS.toNanos(3);
+
     private final BookSource source;
     private final Long2LongHashMap indexesBySymbol = new Long2LongHashMap(NO_TOPIC);
     private final BookRecords records = new BookRecords();
     private final Book scratchBook = new Book(0);
     private long[] symbols = new long[0];
     private long[] versions = new long[0];
+    private long[] resetVersions = new long[0];
     private long[] history = new long[0];
     private int[] topSubscriberCounts = new int[0];
     private int[] deepSubscriberCounts = new int[0];
@@ -106,6 +112,25 @@ public final class BookTopics {
         return wordMask;
     }
 
+    /**
+     * Returns whether a reader that requested a higher sequence than the topic's at {@code requestNs} should stop
+     * waiting. It had its book before the request, so an unmarked book that is confirmed after that cannot be older:
+     * the reader's is of another day or of a lost history.
+     */
+    public boolean isConfirmedAfterRequest(int topicIndex, long confirmedNs, long requestNs) {
+        return !records.isStale(topicIndex) && confirmedNs >= requestNs + MAX_UNCOUNTED_AGE_NS;
+    }
+
+    /** Notes that the topic's current version has a lower sequence than the previous one, whose history is lost. */
+    public void markSequenceReset(int topicIndex) {
+        resetVersions[topicIndex] = versions[topicIndex];
+    }
+
+    /** Returns whether {@code version} precedes the topic's last {@link #markSequenceReset}. */
+    boolean isOfLostHistory(int topicIndex, long version) {
+        return version != NO_VERSION && version < resetVersions[topicIndex];
+    }
+
     /** Changes the depth of one subscription. A depth of 0 stands for no subscription. */
     public void changeSubscription(int topicIndex, int previousDepth, int depth) {
         int previousRequestedDepth = getRequestedDepth(topicIndex);
@@ -155,6 +180,7 @@ public final class BookTopics {
         records.setCapacity(capacity);
         symbols = Arrays.copyOf(symbols, capacity);
         versions = Arrays.copyOf(versions, capacity);
+        resetVersions = Arrays.copyOf(resetVersions, capacity);
         history = Arrays.copyOf(history, capacity * HISTORY_LENGTH * HISTORY_ENTRY_LENGTH);
         topSubscriberCounts = Arrays.copyOf(topSubscriberCounts, capacity);
         deepSubscriberCounts = Arrays.copyOf(deepSubscriberCounts, capacity);

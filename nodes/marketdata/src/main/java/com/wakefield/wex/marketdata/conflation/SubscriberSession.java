@@ -27,9 +27,6 @@ public final class SubscriberSession {
 
     private static final long MIN_SLOW_ROUND_SPACING_NS = MILLISECONDS.toNanos(150);
 
-    /** Above the delays that a confirmation leaves out: a backup's behind its primary, and those through a sibling. */
-    private static final long MAX_UNCOUNTED_AGE_NS = MILLISECONDS.toNanos(3_000);
-
     private static final long SEQUENCE_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(250);
 
     private final EventLoop loop;
@@ -307,16 +304,9 @@ public final class SubscriberSession {
         return topics.getRecords().getSequence(subscriptions.getTopicIndex(row)) >= subscriptions.getMinSequence(row);
     }
 
-    /**
-     * The subscriber had its book before it asked. If a book that is confirmed after that has a lower sequence, the
-     * subscriber's is of another day or of a history that was lost, and waiting would not help.
-     */
     private boolean tryRejectMinSequence(int row) {
         int topicIndex = subscriptions.getTopicIndex(row);
-        if (topics.getRecords().isStale(topicIndex)) {
-            return false;
-        }
-        if (sourceConfirmedNs < lastMinSequenceNs + MAX_UNCOUNTED_AGE_NS) {
+        if (!topics.isConfirmedAfterRequest(topicIndex, sourceConfirmedNs, lastMinSequenceNs)) {
             sequenceTimer.schedule(SEQUENCE_CHECK_INTERVAL_NS);
             return false;
         }
@@ -353,8 +343,12 @@ public final class SubscriberSession {
         int index = 0;
         for (; index < batch.count && window.hasCredit() && subscriptions.getRowCount() > 0; index++) {
             int topicIndex = batch.topicIndexes[index];
+            long sentVersion = subscriptions.getSentVersion(batch.rows[index]);
             DirectBuffer encodedBook = encodings.getEncoding(topicIndex, depth);
             subscriptions.setSentVersion(batch.rows[index], topics.getVersion(topicIndex));
+            if (topics.isOfLostHistory(topicIndex, sentVersion)) {
+                sink.sendRejection(topics.getSymbol(topicIndex), SubscribeRejectReason.UNKNOWN_SEQUENCE);
+            }
             window.consumeCredit(encodedBook.capacity());
             if (!hasSentBook && echo.hasProbe()) {
                 sink.sendUpdateTime(echo.convertToReaderNs(sourceConfirmedNs));

@@ -90,7 +90,7 @@ public final class ChildLink implements ConnectionHandler {
         while (remainingCount > 0 && window.hasCredit()) {
             int bookCount = 0;
             for (; remainingCount > 0 && bookCount < batchTopicIndexes.length; remainingCount--) {
-                if (child.hasUpdate(nextTopicIndex)) {
+                if (child.hasUpdate(nextTopicIndex, confirmedNs)) {
                     batchTopicIndexes[bookCount++] = nextTopicIndex;
                 }
                 nextTopicIndex = nextTopicIndex + 1 < child.getCount() ? nextTopicIndex + 1 : 0;
@@ -132,7 +132,7 @@ public final class ChildLink implements ConnectionHandler {
     @Override
     public void onClose(Connection source, DisconnectReason reason, String message) {
         for (int topicIndex = 0; topicIndex < child.getCount(); topicIndex++) {
-            child.subscribe(topicIndex, 0, 0, 0);
+            child.subscribe(topicIndex, 0, 0, 0, loop.getNowNs());
         }
     }
 
@@ -144,7 +144,7 @@ public final class ChildLink implements ConnectionHandler {
                     "SubscribeTopic: cannot serve " + Symbols.decode(request.symbol()) + " with depth " + depth);
         }
         int previousCount = child.getCount();
-        child.subscribe(topicIndex, request.topicId(), depth, request.minSequence());
+        child.subscribe(topicIndex, request.topicId(), depth, request.minSequence(), loop.getNowNs());
         if (child.getCount() != previousCount) {
             echo.restartUnfinishedPass(child.getCount());
         }

@@ -11,6 +11,7 @@ final class ChildTopics {
     private boolean[] imagesNeeded = new boolean[0];
     private long[] sentVersions = new long[0];
     private long[] sequences = new long[0];
+    private long[] requestTimesNs = new long[0];
 
     ChildTopics(BookTopics topics) {
         this.topics = topics;
@@ -43,13 +44,17 @@ final class ChildTopics {
     }
 
     /** Starts or changes a subscription, or ends it if {@code depth} is 0. */
-    void subscribe(int topicIndex, int topicId, int depth, long minSequence) {
+    void subscribe(int topicIndex, int topicId, int depth, long minSequence, long nowNs) {
         if (topicIndex >= depths.length) {
             setCapacity(topics.getCount());
         }
         int previousDepth = depths[topicIndex];
         if (previousDepth == 0) {
             sentVersions[topicIndex] = BookTopics.NO_VERSION;
+        }
+        // A repeated request must not postpone the rejection of its sequence.
+        if (!imagesNeeded[topicIndex] || sequences[topicIndex] != minSequence) {
+            requestTimesNs[topicIndex] = nowNs;
         }
         depths[topicIndex] = (byte) depth;
         topicIds[topicIndex] = topicId;
@@ -58,13 +63,17 @@ final class ChildTopics {
         topics.changeSubscription(topicIndex, previousDepth, depth);
     }
 
-    /** Returns whether there is a book to send, which is not older than the child's. */
-    boolean hasUpdate(int topicIndex) {
+    /**
+     * Returns whether there is a book to send. Its sequence is lower than the child's only if the child's is of a lost
+     * history, as judged by this node's {@code confirmedNs}.
+     */
+    boolean hasUpdate(int topicIndex, long confirmedNs) {
         if (depths[topicIndex] == 0 || topics.getAvailableDepth(topicIndex) == 0) {
             return false;
         }
         return imagesNeeded[topicIndex]
                 ? topics.getRecords().getSequence(topicIndex) >= sequences[topicIndex]
+                        || topics.isConfirmedAfterRequest(topicIndex, confirmedNs, requestTimesNs[topicIndex])
                 : topics.getVersion(topicIndex) != sentVersions[topicIndex];
     }
 
@@ -79,6 +88,7 @@ final class ChildTopics {
         topicIds = Arrays.copyOf(topicIds, capacity);
         imagesNeeded = Arrays.copyOf(imagesNeeded, capacity);
         sentVersions = Arrays.copyOf(sentVersions, capacity);
+        requestTimesNs = Arrays.copyOf(requestTimesNs, capacity);
         sequences = Arrays.copyOf(sequences, capacity);
     }
 }

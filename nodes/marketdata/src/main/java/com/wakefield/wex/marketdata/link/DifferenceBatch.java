@@ -165,6 +165,9 @@ final class DifferenceBatch {
         }
         long changedSinceNs = records.getTimestampNs(topicIndex) - readInteger();
         conflator.markChanged(topicIndex, depth, wordMask, changedSinceNs != 0 ? changedSinceNs : previousTimestampNs);
+        if (records.getSequence(topicIndex) < previousSequence) {
+            topics.markSequenceReset(topicIndex);
+        }
         return changedSinceNs;
     }
 

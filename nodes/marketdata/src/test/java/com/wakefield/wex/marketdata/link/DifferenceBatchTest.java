@@ -37,7 +37,7 @@ class DifferenceBatchTest {
 
     @BeforeEach
     void subscribe() {
-        childTopics.subscribe(TOPIC_INDEX, TOPIC_INDEX, Book.MAX_DEPTH, 0);
+        childTopics.subscribe(TOPIC_INDEX, TOPIC_INDEX, Book.MAX_DEPTH, 0, 0);
     }
 
     @Test
