@@ -1,7 +1,7 @@
 # The bugs that testing/simulator/check-mutations plants in this module, one at a time.
 
 # Sessions and retries
-define_mutation no-resend-after-failover PartitionClient \
+define_mutation no-resend-after-failover InputForwarder \
   'window.resendAll(link);' ''
 define_mutation busy-for-a-possibly-effective-id SessionRoute \
   'isFinal = isUnusedId(input.request(), Booleans.decode(input.knownDuplicate()));' 'isFinal = true;'
@@ -19,7 +19,7 @@ test=gateway.LoginConfirmationTest#shouldApplyAClosedLoginOnlyWhereItWasConfirme
   'index -> !routes[index].isConfirmed()' 'index -> false'
 test=gateway.TakeoverTest#shouldNotEndASuccessorForAClosedLoginThatIsResentToANewPrimary \
   define_mutation resend-a-closed-login PartitionLogins \
-  'partition.disableForwardedLogin(login.token());' ''
+  'forwarder.disableForwardedLogin(login.token());' ''
 test=MaintenanceScenarioTest#shouldMoveMembersOffEachDrainedGatewayWithoutLosingAnOrder \
   define_mutation drain-with-orders-in-flight MemberConnection \
   '!login.forwardsQueries()' 'true'

@@ -110,14 +110,14 @@ public final class GatewayNode implements ManagedNode, Acceptor {
 
     @Override
     public boolean lacksPartition(int partition) {
-        return !partitions.get(partition).hasPrimary();
+        return !partitions.get(partition).getLocator().hasPrimary();
     }
 
     @Override
     public boolean isReady() {
         // The health monitor calls this 50 times a second, so it must not allocate.
         for (int index = 0; index < partitions.size(); index++) {
-            if (!partitions.get(index).hasPrimary()) {
+            if (!partitions.get(index).getLocator().hasPrimary()) {
                 return false;
             }
         }
@@ -139,6 +139,7 @@ public final class GatewayNode implements ManagedNode, Acceptor {
                         .filter(partition -> partition.getIndex() == query.partition())
                         .findAny()
                         .orElseThrow(() -> new OperationException("the cluster has no partition " + query.partition()))
+                        .getLocator()
                         .getSeenEntry());
     }
 

@@ -48,7 +48,9 @@ final class IsolationDetector {
 
     /** Returns whether the rest of the cluster may have changed its day or its accounts without this gateway. */
     static boolean isIsolated(List<PartitionClient> partitions) {
-        return partitions.stream().map(PartitionClient::getReachability).allMatch(Reachability::mayBeCutOff);
+        return partitions.stream()
+                .map(partition -> partition.getLocator().getReachability())
+                .allMatch(Reachability::mayBeCutOff);
     }
 
     private void checkPartitions() {
@@ -70,13 +72,13 @@ final class IsolationDetector {
     private void checkPartition(PartitionClient partition, long nowNs) {
         int index = partition.getIndex();
         Reachability reachability = decideReachability(partition);
-        if (reachability != partition.getReachability()) {
-            partition.setReachability(reachability);
+        if (reachability != partition.getLocator().getReachability()) {
+            partition.getLocator().setReachability(reachability);
             changeTimesNs[index] = nowNs;
         }
         // Only a member can find out whether a gateway that does not answer this one is better.
         if (reachability != Reachability.DOWN
-                && partition.getOutageDurationNs() >= REPLY_TIMEOUT_NS
+                && partition.getLocator().getOutageDurationNs() >= REPLY_TIMEOUT_NS
                 && checkCount % CHECKS_PER_MEMBER_QUERY == 0) {
             mover.sendGatewayQueries(index);
         }
@@ -89,9 +91,10 @@ final class IsolationDetector {
         int index = partition.getIndex();
         if (peers.isReachedByPeer(index)) {
             mover.moveSessions(index, false, login -> true);
-        } else if (partition.getReachability() == Reachability.CUT_OFF) {
+        } else if (partition.getLocator().getReachability() == Reachability.CUT_OFF) {
             mover.moveSessions(index, hasAnyPrimary(), login -> !login.forwardsQueries());
-        } else if (partition.getReachability() == Reachability.PRESUMED_DOWN && mayHaveSilentGateway(partition)) {
+        } else if (partition.getLocator().getReachability() == Reachability.PRESUMED_DOWN
+                && mayHaveSilentGateway(partition)) {
             mover.moveSessions(index, true, login -> !login.forwardsQueries() && login.hasWaitingInput(index));
         }
     }
@@ -103,17 +106,17 @@ final class IsolationDetector {
         if (peers.haveAllReplied()) {
             return Reachability.DOWN;
         }
-        if (partition.getOutageDurationNs() < REPLY_TIMEOUT_NS) {
+        if (partition.getLocator().getOutageDurationNs() < REPLY_TIMEOUT_NS) {
             return Reachability.UNKNOWN;
         }
         long knownGatewayCount = 1 + peers.countReplies();
         if (!hasAnyPrimary()
                 || partitions.stream()
-                        .anyMatch(
-                                other -> other.hasResponsivePrimary() && other.getGatewayCount() > knownGatewayCount)) {
+                        .anyMatch(other -> other.hasResponsivePrimary()
+                                && other.getLocator().getGatewayCount() > knownGatewayCount)) {
             return Reachability.CUT_OFF;
         }
-        return partition.hasResponsiveReplica() || !mayHaveSilentGateway(partition)
+        return partition.getLocator().hasResponsiveReplica() || !mayHaveSilentGateway(partition)
                 ? Reachability.PRESUMED_DOWN
                 : Reachability.CUT_OFF;
     }
@@ -123,7 +126,8 @@ final class IsolationDetector {
      */
     private boolean mayHaveSilentGateway(PartitionClient partition) {
         return !peers.haveAllRepliedOrRefused()
-                && (partition.getGatewayCount() == 0 || partition.getGatewayCount() > 1 + peers.countReplies());
+                && (partition.getLocator().getGatewayCount() == 0
+                        || partition.getLocator().getGatewayCount() > 1 + peers.countReplies());
     }
 
     private boolean hasAnyPrimary() {

@@ -288,15 +288,15 @@ final class MemberLogin {
     }
 
     private boolean mayProceedWithout(PartitionClient partition) {
-        return switch (partition.getReachability()) {
+        return switch (partition.getLocator().getReachability()) {
             case REACHED ->
                 !resumeChecks[partition.getIndex()].isReportMissing()
                         && loop.getNowNs() >= phaseDeadlineNs
-                        && partition.getReachedDurationNs() >= PHASE_TIMEOUT_NS;
+                        && partition.getLocator().getReachedDurationNs() >= PHASE_TIMEOUT_NS;
             case UNKNOWN -> false;
             case DOWN, PRESUMED_DOWN ->
                 phase == Phase.CHECKING_POSITIONS
-                        || !partition.hasPrimary()
+                        || !partition.getLocator().hasPrimary()
                         || loop.getNowNs() - startNs >= PHASE_TIMEOUT_NS;
             case CUT_OFF ->
                 member.getMover().hasReturned(this)

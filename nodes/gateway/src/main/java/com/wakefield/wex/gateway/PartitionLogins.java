@@ -13,12 +13,14 @@ final class PartitionLogins {
         void onSessionInUse(boolean isCertain);
     }
 
-    private final PartitionClient partition;
+    private final PrimaryLocator locator;
+    private final InputForwarder forwarder;
     private final Map<LoginId, SessionInUseListener> connectedLogins = new LinkedHashMap<>();
     private final Map<LoginId, DirectBuffer> unsentInputs = new LinkedHashMap<>();
 
-    PartitionLogins(PartitionClient partition) {
-        this.partition = partition;
+    PartitionLogins(PrimaryLocator locator, InputForwarder forwarder) {
+        this.locator = locator;
+        this.forwarder = forwarder;
     }
 
     /** Tells this and every later primary that a trading login is connected, until {@link #closeLogin}. */
@@ -39,7 +41,7 @@ final class PartitionLogins {
             sendPresence(login, false);
         }
         if (unsentInputs.remove(login) == null && !isConfirmed) {
-            partition.disableForwardedLogin(login.token());
+            forwarder.disableForwardedLogin(login.token());
         }
     }
 
@@ -56,14 +58,14 @@ final class PartitionLogins {
 
     /** A login does not wait for credit: until it is sequenced, older connections trade and its grace period runs. */
     void forwardInputs() {
-        if (partition.hasResponsivePrimary()) {
-            unsentInputs.forEach((login, input) -> partition.forwardLogin(login.session(), input));
+        if (locator.hasResponsivePrimary()) {
+            unsentInputs.forEach((login, input) -> forwarder.forwardLogin(login.session(), input));
             unsentInputs.clear();
         }
     }
 
     private void sendPresence(LoginId login, boolean connected) {
-        ReplicaLink primary = partition.getPrimary();
+        ReplicaLink primary = locator.getPrimary();
         if (primary != null) {
             primary.getConnection()
                     .append(new LoginPresenceEncoder())

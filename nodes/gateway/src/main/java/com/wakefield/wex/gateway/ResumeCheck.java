@@ -74,9 +74,11 @@ final class ResumeCheck {
         }
         if (barrierSequence == UNKNOWN && partition.hasResponsivePrimary()) {
             LoginId staleLogin = new LoginId(stream.getSession(), 0, 0, 0);
-            barrierSequence = partition.forwardLogin(stream.getSession(), staleLogin.encodeInput(input -> {}));
-        } else if (partition.isAcknowledged(barrierSequence)) {
-            barrierPosition = Math.min(barrierPosition, partition.getSeenEntry().position());
+            barrierSequence =
+                    partition.getForwarder().forwardLogin(stream.getSession(), staleLogin.encodeInput(input -> {}));
+        } else if (partition.getForwarder().isAcknowledged(barrierSequence)) {
+            barrierPosition = Math.min(
+                    barrierPosition, partition.getLocator().getSeenEntry().position());
             partition.getReportRouter().requestStatus(stream);
         }
     }

@@ -38,13 +38,14 @@ final class SessionRoute {
 
     private final EventLoop loop;
     private final PartitionClient partition;
+    private final InputForwarder forwarder;
     private final OrderLimits limits;
     private final MemberOutput output;
     private final int session;
     private final PendingInputQueue pendingInputs = new PendingInputQueue();
     private final AttributeDecoder attributes = new AttributeDecoder();
     private final InputPredicate overduePredicate = this::isHeldTooLong;
-    private final InputConsumer forwarder = this::forwardPendingInput;
+    private final InputConsumer forwardingHandler = this::forwardPendingInput;
     private final InputConsumer expiryHandler = (input, arrivalNs) -> refuseExpiredOrder(input);
     private final OrderInputEncoder massCancelEncoder = new OrderInputEncoder();
     private final UnsafeBuffer massCancelInput = Frame.allocate(massCancelEncoder);
@@ -66,7 +67,8 @@ final class SessionRoute {
     SessionRoute(EventLoop loop, PartitionClient partition, MemberOutput output, LoginId login) {
         this.loop = loop;
         this.partition = partition;
-        this.limits = partition.getOrderLimits();
+        this.forwarder = partition.getForwarder();
+        this.limits = forwarder.getOrderLimits();
         this.output = output;
         this.session = login.session();
     }
@@ -82,7 +84,7 @@ final class SessionRoute {
 
     /** Returns whether the member awaits an answer that only the partition can give. */
     boolean hasWaitingInput() {
-        return pendingInputs.hasOverdueCancel() || !partition.isAcknowledged(lastLinkSequence);
+        return pendingInputs.hasOverdueCancel() || !forwarder.isAcknowledged(lastLinkSequence);
     }
 
     int getPendingBytes() {
@@ -98,7 +100,7 @@ final class SessionRoute {
         confirmed = true;
         highestSequencedOrderId = status.highestSequencedOrderId();
         clientFirstLoginNumber = status.firstLoginNumber();
-        partition.getScheduler().forwardPendingInputs();
+        forwarder.getScheduler().forwardPendingInputs();
     }
 
     /** Forwards {@code input}, which has waited since {@code arrivalNs}, or holds it, or refuses it as too old. */
@@ -108,7 +110,7 @@ final class SessionRoute {
                 && !Requests.isCancel(input.request().action())
                 && isUnusedId(input.request(), Booleans.decode(input.knownDuplicate()))) {
             refuseAsBusy(input);
-        } else if (confirmed && !waiting && partition.hasCredit(session, 0)) {
+        } else if (confirmed && !waiting && forwarder.hasCredit(session, 0)) {
             forward(input, arrivalNs);
         } else {
             pendingInputs.add(input, arrivalNs);
@@ -148,9 +150,9 @@ final class SessionRoute {
         while (confirmed
                 && count < maxCount
                 && pendingInputs.size() > 0
-                && partition.hasCredit(session, pendingInputs.size())
+                && forwarder.hasCredit(session, pendingInputs.size())
                 && (!pendingInputs.hasOverdueCancel() || tryAddToBatch())) {
-            pendingInputs.removeOldest(forwarder);
+            pendingInputs.removeOldest(forwardingHandler);
             count++;
         }
         return count;
@@ -158,7 +160,7 @@ final class SessionRoute {
 
     void expireOrders() {
         boolean exceedsShare = pendingInputs.size() > InputScheduler.ROUND_ROBIN_QUANTUM;
-        maxHoldNs = partition.getDelayController().getMaxQueuedNs(exceedsShare);
+        maxHoldNs = forwarder.getDelayController().getMaxQueuedNs(exceedsShare);
         pendingInputs.expireOrders(overduePredicate, expiryHandler);
     }
 
@@ -190,7 +192,7 @@ final class SessionRoute {
             batchEndNs = loop.getNowNs() + BacklogPacer.BATCH_INTERVAL_NS;
             batchCancelCount = 0;
         }
-        if (batchCancelCount >= partition.getBacklogPacer().getBatchSize()) {
+        if (batchCancelCount >= forwarder.getBacklogPacer().getBatchSize()) {
             return false;
         }
         batchCancelCount++;
@@ -204,7 +206,7 @@ final class SessionRoute {
     private void forward(OrderInputDecoder input, long arrivalNs) {
         int offset = input.offset() - Frame.HEADER_LENGTH;
         if (input.request().action() != Action.MASS_CANCEL) {
-            lastLinkSequence = partition.forward(session, input.buffer(), offset, 1, arrivalNs);
+            lastLinkSequence = forwarder.forward(session, input.buffer(), offset, 1, arrivalNs);
             return;
         }
         massCancelInput.putBytes(0, input.buffer(), offset, Requests.INPUT_FRAME_LENGTH);
@@ -212,7 +214,7 @@ final class SessionRoute {
             // This client first sent it on a login whose number may have been stale in this partition.
             massCancelEncoder.firstLoginNumber(Math.max(-input.firstLoginNumber(), clientFirstLoginNumber));
         }
-        lastLinkSequence = partition.forward(session, massCancelInput, 0, MASS_CANCEL_COST, arrivalNs);
+        lastLinkSequence = forwarder.forward(session, massCancelInput, 0, MASS_CANCEL_COST, arrivalNs);
     }
 
     private void forwardPendingInput(OrderInputDecoder input, long arrivalNs) {
@@ -223,19 +225,19 @@ final class SessionRoute {
     private void startWaiting() {
         if (!waiting) {
             waiting = true;
-            partition.getScheduler().addWaitingRoute(this);
+            forwarder.getScheduler().addWaitingRoute(this);
         }
     }
 
     private void updateFull() {
-        if (full != (pendingInputs.size() >= MAX_PENDING_COUNT && partition.isPrimaryAccepting())) {
+        if (full != (pendingInputs.size() >= MAX_PENDING_COUNT && forwarder.isPrimaryAccepting())) {
             full = !full;
             output.onRouteFullChange(full);
         }
     }
 
     private void refuseExpiredOrder(OrderInputDecoder input) {
-        partition.getDelayController().onOrderExpired();
+        forwarder.getDelayController().onOrderExpired();
         refuseAsBusy(input);
     }
 

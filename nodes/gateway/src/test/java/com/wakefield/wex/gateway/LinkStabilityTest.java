@@ -30,7 +30,7 @@ class LinkStabilityTest {
         exchange.waitUntil(partition::hasResponsivePrimary);
         DirectBuffer input = new LoginId(1, 0, 0, 0).encodeInput(login -> {});
         Set<ReplicaLink> usedLinks = new LinkedHashSet<>();
-        gateway.setIterationListener(() -> usedLinks.add(partition.getPrimary()));
+        gateway.setIterationListener(() -> usedLinks.add(partition.getLocator().getPrimary()));
         SimulatedProcess primary = exchange.getProcess(exchange.getPrimary(0));
 
         for (int elapsedMs = 0; elapsedMs < 5_000; elapsedMs++) {
@@ -39,7 +39,7 @@ class LinkStabilityTest {
             } else if (elapsedMs % 53 == 33) {
                 primary.resume();
             }
-            gateway.execute(() -> partition.forwardLogin(1, input));
+            gateway.execute(() -> partition.getForwarder().forwardLogin(1, input));
             exchange.runForMs(1);
         }
 

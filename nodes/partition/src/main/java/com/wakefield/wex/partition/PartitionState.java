@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.partition.history.StreamHistories;
+import com.wakefield.wex.partition.reports.SessionStatusView;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.LogRecord;
@@ -86,6 +87,23 @@ final class PartitionState implements StateMachine {
 
     AuditTrail getAuditTrail() {
         return auditTrail;
+    }
+
+    /** Requires an empty pipeline, like {@link #getEngine}. */
+    SessionStatusView getSessionStatus(int session) {
+        MatchingEngine engine = getEngine();
+        ClientLogins.FirstLogin firstLogin = clientLogins.getFirstLogin(session);
+        return new SessionStatusView(
+                engine.getLoginNumber(session),
+                engine.getLoginToken(session),
+                firstLogin.loginNumber(),
+                firstLogin.clientId(),
+                engine.getHighestOrderId(session),
+                engine.getHighestSequencedOrderId(session),
+                engine.getGracePeriodMs(session),
+                engine.getLastReportSequence(session),
+                streamHistories.getLoginEpoch(session),
+                streamHistories.getPreviousLoginEpoch(session));
     }
 
     ClientLogins getClientLogins() {

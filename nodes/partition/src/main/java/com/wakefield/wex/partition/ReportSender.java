@@ -2,7 +2,6 @@ package com.wakefield.wex.partition;
 
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.matching.OrderBook;
-import com.wakefield.wex.partition.history.StreamHistories;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Reports;
@@ -85,23 +84,11 @@ final class ReportSender {
         MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
         sendNewSymbols(engine);
         gaplessSessions.add(session);
-        StreamHistories histories = replica.getStateMachine().getStreamHistories();
-        ClientLogins.FirstLogin firstLogin =
-                replica.getStateMachine().getClientLogins().getFirstLogin(session);
-        connection
-                .append(statusEncoder)
+        replica.getStateMachine()
+                .getSessionStatus(session)
+                .encode(connection.append(statusEncoder))
                 .session(session)
-                .loginNumber(engine.getLoginNumber(session))
-                .loginToken(engine.getLoginToken(session))
-                .firstLoginNumber(firstLogin.loginNumber())
-                .clientId(firstLogin.clientId())
-                .highestOrderId(engine.getHighestOrderId(session))
-                .highestSequencedOrderId(engine.getHighestSequencedOrderId(session))
-                .cancelOnDisconnectMs(engine.getGracePeriodMs(session))
-                .lastReportSequence(engine.getLastReportSequence(session))
                 .segmentCount(computeHistory(engine, session).size())
-                .loginEpoch(histories.getLoginEpoch(session))
-                .previousLoginEpoch(histories.getPreviousLoginEpoch(session))
                 .appliedPosition(replica.getAppliedPosition())
                 .endsReplay(Booleans.encode(endsReplay));
     }
