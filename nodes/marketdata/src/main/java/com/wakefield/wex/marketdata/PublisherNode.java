@@ -78,7 +78,7 @@ public final class PublisherNode implements ManagedNode {
         readinessMonitor = new ReadinessMonitor(loop, cluster, node, this::onReadiness);
         drain = new ClientDrain(loop);
         recoveryNumber = Recoveries.getRecoveryNumber(start.epoch());
-        itchFeed.startSession(recoveryNumber);
+        itchFeed.setRecoveryNumber(recoveryNumber);
         follower = new JournalFollower(
                 loop,
                 new FeedTopology(cluster).createFollowerOptions(node),
@@ -210,7 +210,7 @@ public final class PublisherNode implements ManagedNode {
                         "an operator has recovered the partition, so this publisher must rebuild its books");
             }
             recoveryNumber = Recoveries.getRecoveryNumber(epoch);
-            itchFeed.startSession(recoveryNumber);
+            itchFeed.setRecoveryNumber(recoveryNumber);
         }
 
         @Override

@@ -8,7 +8,7 @@ import com.wakefield.wex.marketdata.conflation.FeedLimits;
 import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.Side;
-import com.wakefield.wex.testsupport.ExpectedFailure;
+import com.wakefield.wex.protocol.history.History;
 import com.wakefield.wex.testsupport.RecordedMetrics;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.RestartRequiredException;
@@ -97,11 +97,11 @@ class ItchFeedTest {
 
     /** A restore chooses recovery number 26 when the day is 250 to 259 s old. */
     @Test
-    @ExpectedFailure(bug = 423, message = "the login reply after the recovery")
     void shouldStartANewSessionAfterARecoveryWithANumberFromTheClock() {
         feed.getProcess(STANDBY).crash();
         feed.getProcess(PUBLISHER).crash();
         feed.getProcess("replica-0-0").execute(() -> feed.getReplica(0).setEpoch(Recoveries.moveCounter(1, 26)));
+        feed.partition.appendControlInput(History.encodeInput(History.MIN_ID, 0));
         feed.getDisk(PUBLISHER).wipe();
         feed.startNode(PUBLISHER);
         feed.waitUntil(feed.getNode(PUBLISHER)::isReady);

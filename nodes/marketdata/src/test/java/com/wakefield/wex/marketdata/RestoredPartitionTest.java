@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.history.History;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -26,7 +25,6 @@ class RestoredPartitionTest {
             .toList();
 
     @Test
-    @ExpectedFailure(bug = 421, message = "the answer to a login in the lost history")
     void shouldRejectAnItchLoginThatResumesALostHistory() {
         SoupReader reader = SoupReader.logIn(feed, PUBLISHER, Service.ITCH, 1);
         enterBids(LOST_BID_COUNT, 90_000);

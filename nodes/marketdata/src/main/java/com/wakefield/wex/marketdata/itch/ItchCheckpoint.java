@@ -9,14 +9,22 @@ import java.io.IOException;
 
 /** The state of an {@link ItchFeed} between two journal entries, from which a restarted publisher can continue. */
 public final class ItchCheckpoint {
-    public static final ItchCheckpoint START = new ItchCheckpoint(ItchLog.Position.START, DayState.START, "", "");
+    public static final ItchCheckpoint START =
+            new ItchCheckpoint(ItchLog.Position.START, DayState.START, "", "", new SessionNames());
 
     private final ItchLog.Position position;
     private final DayState dayState;
     private final String tradingStates;
     private final String roundLots;
+    private final SessionNames sessionNames;
 
-    ItchCheckpoint(ItchLog.Position position, DayState dayState, String tradingStates, String roundLots) {
+    ItchCheckpoint(
+            ItchLog.Position position,
+            DayState dayState,
+            String tradingStates,
+            String roundLots,
+            SessionNames sessionNames) {
+        this.sessionNames = sessionNames.createCopy();
         this.position = position;
         this.dayState = dayState;
         this.tradingStates = tradingStates;
@@ -29,7 +37,12 @@ public final class ItchCheckpoint {
                 DayState.Phase.valueOf(input.readUTF()),
                 input.readByte(),
                 new UtcOffsets(input.readInt(), input.readLong(), input.readInt()));
-        return new ItchCheckpoint(position, dayState, input.readUTF(), dayState.hasRoundLots() ? input.readUTF() : "");
+        return new ItchCheckpoint(
+                position,
+                dayState,
+                input.readUTF(),
+                dayState.hasRoundLots() ? input.readUTF() : "",
+                SessionNames.read(input));
     }
 
     public void write(DataOutput output) throws IOException {
@@ -43,6 +56,7 @@ public final class ItchCheckpoint {
         if (dayState.hasRoundLots()) {
             output.writeUTF(roundLots);
         }
+        sessionNames.write(output);
     }
 
     /** Throws an UncheckedIOException unless the log on {@code disk} is of that day and partition, and reaches here. */
@@ -56,6 +70,10 @@ public final class ItchCheckpoint {
 
     DayState getDayState() {
         return dayState;
+    }
+
+    SessionNames copySessionNames() {
+        return sessionNames.createCopy();
     }
 
     String getRoundLots() {

@@ -35,6 +35,9 @@ public final class ItchFeed implements AutoCloseable {
     private final SoupServer itchServer;
     private final SoupServer glimpseServer;
     private final InputHandler controlInputListener = this::onControlInput;
+    private final SessionNames sessionNames;
+    private final int firstRecoveryNumber;
+    private int recoveryNumber;
     private boolean current;
     private boolean hasEnded;
     private boolean isEndRecorded;
@@ -67,9 +70,14 @@ public final class ItchFeed implements AutoCloseable {
         this.encoder = new ItchEncoder(engine.getBooks(), log);
         this.announcer = new DayAnnouncer(engine, encoder, start);
         this.snapshots = new GlimpseSnapshots(loop, node.name(), engine, log, announcer);
-        this.itchServer = new SoupServer(loop, cluster, node, Service.ITCH, MAX_ITCH_READERS, this::tryOpenLog);
+        this.sessionNames = start.copySessionNames();
+        this.firstRecoveryNumber = cluster.getFirstRecoveryNumber();
+        this.recoveryNumber = firstRecoveryNumber;
+        CurrentSession session = new CurrentSession();
+        this.itchServer =
+                new SoupServer(loop, cluster, node, Service.ITCH, MAX_ITCH_READERS, session, this::tryOpenLog);
         this.glimpseServer = new SoupServer(
-                loop, cluster, node, Service.GLIMPSE, MAX_GLIMPSE_READERS, sequence -> tryOpenSnapshot());
+                loop, cluster, node, Service.GLIMPSE, MAX_GLIMPSE_READERS, session, sequence -> tryOpenSnapshot());
         loop.addAgent(itchServer);
         loop.addAgent(glimpseServer);
         engine.setBookListener(new BookChanges());
@@ -85,25 +93,31 @@ public final class ItchFeed implements AutoCloseable {
         directories.stream()
                 .flatMap(directory -> EndedSession.readFile(directory).stream())
                 .filter(session -> session.precedes(format))
-                .forEach(session -> itchServer.addEndedSession(
-                        session.name(), sequence -> session.tryOpenCursor(log.getReadWorker(), sequence)));
+                .forEach(session -> itchServer.addEndedSession(name -> name.equals(session.name())
+                        ? sequence -> session.tryOpenCursor(log.getReadWorker(), sequence)
+                        : null));
     }
 
     /** Only the end of its journal tells the name of {@code session}, so a login with any name of its day waits. */
     public void serveUnfinishedSession(UnfinishedSession session, Runnable onLogin) {
-        for (String name : SoupServer.listSessionNames(session.getDay().tradingDay(), format.partition())) {
-            itchServer.addEndedSession(name, sequence -> {
-                onLogin.run();
-                EndedSession ended = session.getEndedSession();
-                return ended != null && ended.name().equals(name)
-                        ? ended.tryOpenCursor(log.getReadWorker(), sequence)
-                        : null;
-            });
-        }
+        itchServer.addEndedSession(name ->
+                !SessionNames.hasDate(name, session.getDay().tradingDay())
+                        ? null
+                        : sequence -> {
+                            onLogin.run();
+                            EndedSession ended = session.getEndedSession();
+                            return ended != null && ended.name().equals(name)
+                                    ? ended.tryOpenCursor(log.getReadWorker(), sequence)
+                                    : null;
+                        });
     }
 
     /** Applies {@code entry} to the matcher and appends the resulting messages. */
     public void applyEntry(LogRecord entry) {
+        if (sessionNames.onEntry(entry, log.getNextSequence(), format, engine.getRecoveryNumber())) {
+            itchServer.onSessionRenamed();
+            glimpseServer.onSessionRenamed();
+        }
         announcer.setTimestamp(entry.getTimestampNs());
         engine.onEntry(entry, controlInputListener);
     }
@@ -141,12 +155,9 @@ public final class ItchFeed implements AutoCloseable {
         glimpseServer.setAccounts(accounts);
     }
 
-    /**
-     * Names the session after {@code recoveryNumber}, because a recovery reuses the sequence numbers of lost messages.
-     */
-    public void startSession(int recoveryNumber) {
-        itchServer.startSession(recoveryNumber);
-        glimpseServer.startSession(recoveryNumber);
+    /** Call this before the first entry is applied. {@code epochRecoveryNumber} does not include the day's first. */
+    public void setRecoveryNumber(int epochRecoveryNumber) {
+        recoveryNumber = firstRecoveryNumber + epochRecoveryNumber;
     }
 
     /** Stops listening for ITCH readers, and passes them to {@code drain}. */
@@ -157,7 +168,11 @@ public final class ItchFeed implements AutoCloseable {
     /** Returns the present state. It can be resumed from once a later {@link #sync} has completed. */
     public ItchCheckpoint createCheckpoint() {
         return new ItchCheckpoint(
-                log.flush(), announcer.getState(), announcer.getTradingStates(), announcer.getRoundLots());
+                log.flush(),
+                announcer.getState(),
+                announcer.getTradingStates(),
+                announcer.getRoundLots(),
+                sessionNames);
     }
 
     /** Makes the messages of the earlier checkpoints durable, and then runs {@code onComplete}. */
@@ -182,7 +197,8 @@ public final class ItchFeed implements AutoCloseable {
             ItchLog.Position end = log.flush();
             log.sync(() -> log.getReadWorker()
                     .execute(
-                            new EndedSession(disk, format, itchServer.getSessionName(), end)::writeFile,
+                            new EndedSession(
+                                    disk, format, itchServer.getCurrentSession().getName(), end)::writeFile,
                             () -> isEndRecorded = true));
         }
     }
@@ -196,6 +212,21 @@ public final class ItchFeed implements AutoCloseable {
 
     private @Nullable PacketCursor tryOpenSnapshot() {
         return current ? snapshots.openCursor() : null;
+    }
+
+    private final class CurrentSession implements SoupServer.CurrentSession {
+        @Override
+        public String getName() {
+            return sessionNames.formatName(format, recoveryNumber);
+        }
+
+        @Override
+        public boolean mayResume(String name, long requestedSequence) {
+            return !current
+                    || name.isEmpty()
+                    || name.equals(getName())
+                    || sessionNames.canResume(name, requestedSequence);
+        }
     }
 
     private final class BookChanges extends ItchBookListener {

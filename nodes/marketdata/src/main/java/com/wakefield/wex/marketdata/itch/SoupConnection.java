@@ -101,8 +101,12 @@ final class SoupConnection implements ByteConnection.Handler {
         return requireNonNull(account);
     }
 
-    String getSessionName() {
-        return sessionName;
+    boolean readsFrom(SoupServer.CursorFactory factory) {
+        return factory.equals(cursorFactory);
+    }
+
+    boolean isLoginAccepted() {
+        return cursor != null;
     }
 
     ItchReaderState getReaderState() {
@@ -175,9 +179,8 @@ final class SoupConnection implements ByteConnection.Handler {
         }
         String username = SoupPackets.readText(login, SoupPackets.USERNAME_LENGTH);
         String password = SoupPackets.readText(login, SoupPackets.PASSWORD_LENGTH);
-        String session = SoupPackets.readText(login, SoupPackets.SESSION_LENGTH);
+        sessionName = SoupPackets.readText(login, SoupPackets.SESSION_LENGTH);
         String sequence = SoupPackets.readText(login, SoupPackets.SEQUENCE_LENGTH);
-        sessionName = session.isEmpty() ? server.getSessionName() : session;
         cursorFactory = server.findCursorFactory(sessionName);
         Account loginAccount = server.findAccount(username, password);
         if (credentialLease.hasExpired()) {
@@ -185,8 +188,6 @@ final class SoupConnection implements ByteConnection.Handler {
             disconnect(CredentialLease.EXPIRY_TEXT);
         } else if (loginAccount == null) {
             rejectLogin(SoupPackets.REJECT_NOT_AUTHORIZED, "unknown username or wrong password");
-        } else if (cursorFactory == null) {
-            rejectLogin(SoupPackets.REJECT_SESSION_UNAVAILABLE, "the current session is " + server.getSessionName());
         } else if (!sequence.matches("0*\\d{0,18}")) {
             rejectLogin(SoupPackets.REJECT_SESSION_UNAVAILABLE, "the sequence number must be 1 to 18 digits");
         } else if (!tryAcquireQuota(loginAccount)) {
@@ -227,9 +228,15 @@ final class SoupConnection implements ByteConnection.Handler {
     }
 
     private void tryAcceptLogin() {
+        SoupServer.CurrentSession current = server.getCurrentSession();
+        if (server.isInCurrentSession(this) && !current.mayResume(sessionName, requestedSequence)) {
+            rejectLogin(SoupPackets.REJECT_SESSION_UNAVAILABLE, "the current session is " + current.getName());
+            return;
+        }
         cursor = requireNonNull(cursorFactory).tryOpenCursor(requestedSequence);
         if (cursor != null) {
             sequenceTimer.cancel();
+            sessionName = server.isInCurrentSession(this) ? current.getName() : sessionName;
             appendPacket(
                     SoupPackets.LOGIN_ACCEPTED, sessionName + SoupPackets.formatSequence(cursor.getFirstSequence()));
             setDeadline(IDLE_TIMEOUT_NS);

@@ -23,23 +23,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves SoupBinTCP sessions on one port. Each reader has its own cursor, and at most one batch of unsent bytes. */
 final class SoupServer implements Agent {
 
-    private static final String SESSION_LETTERS = "PQRSTUVWXYZABCDEFGHIJKLMNO";
-
     /** Bounds the time that readers who are behind take from the live feeds in each event loop iteration. */
     private static final int MAX_BACKLOG_BATCHES_PER_ITERATION = 4;
 
-    private final int tradingDay;
-    private final int partition;
-    private final int firstRecoveryNumber;
+    private final CurrentSession currentSession;
     private final Quota readerQuota;
     private final CursorFactory cursorFactory;
-    private final Map<String, CursorFactory> endedSessionsByName = new HashMap<>();
+    private final List<Function<String, @Nullable CursorFactory>> endedSessionFinders = new ArrayList<>();
     private final Map<String, ItchReaderState> closedReadersByUsername = new HashMap<>();
     private final Network.Listener listener;
     /** In the order of their next turn. */
@@ -47,7 +44,6 @@ final class SoupServer implements Agent {
 
     private final UnauthenticatedConnections<SoupConnection> unauthenticated =
             new UnauthenticatedConnections<>(SoupConnection::disconnect);
-    private int recoveryNumber;
 
     private List<Account> accounts;
 
@@ -59,16 +55,23 @@ final class SoupServer implements Agent {
         PacketCursor tryOpenCursor(long requestedSequence);
     }
 
+    /** The session of this trading day. */
+    interface CurrentSession {
+        String getName();
+
+        /** Returns false only if it is certain that a login with {@code name} cannot continue at that sequence. */
+        boolean mayResume(String name, long requestedSequence);
+    }
+
     SoupServer(
             EventLoop loop,
             ClusterConfig cluster,
             NodeConfig node,
             Service service,
             int maxReaderCount,
+            CurrentSession currentSession,
             CursorFactory cursorFactory) {
-        this.tradingDay = cluster.tradingDay();
-        this.partition = node.partition();
-        this.firstRecoveryNumber = cluster.getFirstRecoveryNumber();
+        this.currentSession = currentSession;
         this.accounts = cluster.getAccounts(AccessProtocol.ITCH);
         this.readerQuota = new Quota(maxReaderCount);
         this.cursorFactory = cursorFactory;
@@ -97,25 +100,15 @@ final class SoupServer implements Agent {
         return hasBacklog ? 1 : 0;
     }
 
-    String getSessionName() {
-        return formatSessionName(tradingDay, firstRecoveryNumber + recoveryNumber, partition);
+    CurrentSession getCurrentSession() {
+        return currentSession;
     }
 
-    /** {@code recoveryNumber} includes the day's first. */
-    static String formatSessionName(int tradingDay, int recoveryNumber, int partition) {
-        char letter = SESSION_LETTERS.charAt(recoveryNumber % SESSION_LETTERS.length());
-        return String.format(Locale.ROOT, "%06d%c%03d", tradingDay % 1_000_000, letter, partition);
-    }
-
-    static List<String> listSessionNames(int tradingDay, int partition) {
-        return IntStream.range(0, SESSION_LETTERS.length())
-                .mapToObj(recoveryNumber -> formatSessionName(tradingDay, recoveryNumber, partition))
-                .toList();
-    }
-
-    void startSession(int recoveryNumber) {
-        this.recoveryNumber = recoveryNumber;
-        disconnectAll("the current session is " + getSessionName());
+    /** Makes the readers log in again, since only that tells them the new name. */
+    void onSessionRenamed() {
+        List.copyOf(readers).stream()
+                .filter(reader -> isInCurrentSession(reader) && reader.isLoginAccepted())
+                .forEach(reader -> reader.disconnect("the current session is " + currentSession.getName()));
     }
 
     boolean hasReaders() {
@@ -126,13 +119,18 @@ final class SoupServer implements Agent {
         return readerQuota;
     }
 
-    void addEndedSession(String name, CursorFactory factory) {
-        endedSessionsByName.put(name, factory);
+    /** {@code finder} returns null for the name of any other session. */
+    void addEndedSession(Function<String, @Nullable CursorFactory> finder) {
+        endedSessionFinders.add(finder);
     }
 
-    @Nullable
+    /** A name that is not of an ended session may be of a history that this publisher has yet to reach. */
     CursorFactory findCursorFactory(String sessionName) {
-        return sessionName.equals(getSessionName()) ? cursorFactory : endedSessionsByName.get(sessionName);
+        return endedSessionFinders.stream()
+                .filter(finder -> !sessionName.equals(currentSession.getName()))
+                .<CursorFactory>flatMap(finder -> Stream.ofNullable(finder.apply(sessionName)))
+                .findFirst()
+                .orElse(cursorFactory);
     }
 
     /** Returns the account with a login's credentials, ignoring case as SoupBinTCP requires, or null. */
@@ -175,7 +173,7 @@ final class SoupServer implements Agent {
     }
 
     boolean isInCurrentSession(SoupConnection reader) {
-        return !endedSessionsByName.containsKey(reader.getSessionName());
+        return reader.readsFrom(cursorFactory);
     }
 
     void startDrain(ClientDrain drain) {

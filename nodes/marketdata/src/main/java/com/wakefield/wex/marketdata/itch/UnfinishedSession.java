@@ -63,6 +63,7 @@ public final class UnfinishedSession {
         private final ByteBuffer block = ByteBuffer.allocate(BLOCK_LENGTH);
         private final MatchingEngine engine;
         private final DayAnnouncer announcer;
+        private final SessionNames sessionNames;
         private final DiskFile file;
         private ItchLog.Position writtenEnd;
         private long nextSequence;
@@ -71,6 +72,7 @@ public final class UnfinishedSession {
             ItchEncoder encoder = new ItchEncoder(engine.getBooks(), this::claimPacket);
             this.engine = engine;
             this.announcer = new DayAnnouncer(engine, encoder, start);
+            this.sessionNames = start.copySessionNames();
             this.writtenEnd = start.getPosition();
             this.nextSequence = writtenEnd.nextSequence();
             this.file = disk.open(ItchLog.FILE_NAME);
@@ -79,6 +81,7 @@ public final class UnfinishedSession {
         }
 
         public void applyEntry(LogRecord entry) {
+            sessionNames.onEntry(entry, nextSequence, format, engine.getRecoveryNumber());
             announcer.setTimestamp(entry.getTimestampNs());
             engine.onEntry(entry, announcer::onControlInput);
         }
@@ -93,8 +96,7 @@ public final class UnfinishedSession {
                 writeBlock();
             }
             file.sync();
-            String name =
-                    SoupServer.formatSessionName(getDay().tradingDay(), engine.getRecoveryNumber(), getPartition());
+            String name = sessionNames.formatName(format, engine.getRecoveryNumber());
             EndedSession session = new EndedSession(disk, format, name, writtenEnd);
             session.writeFile();
             endedSession = session;
