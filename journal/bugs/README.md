@@ -350,4 +350,4 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [421](421-itch-session-spans-two-histories.md) | fixed | After a restore of copied files, one ITCH session spans two histories |
 | [422](422-relay-keeps-a-void-book.md) | fixed | A relay that outlives a restore of copied files keeps a void book |
 | [423](423-restore-repeats-an-itch-session-name.md) | fixed | One restore in 26 repeats the ITCH session name |
-| [424](424-order-command-skips-the-resume-check.md) | open | After a restore of copied files, `wex order` disables the check of a member's resume position |
+| [424](424-order-command-skips-the-resume-check.md) | fixed | After a restore of copied files, `wex order` disables the check of a member's resume position |

@@ -98,7 +98,7 @@ test=gateway.ResumeAfterRestoreTest#shouldRejectEachLoginThatNamesOnlyANumberWhi
   'index == 0 ||' 'index >= 0 ||'
 test=gateway.ResumeAfterRestoreTest#shouldAcceptOnlyANumberFromAConnectionThatHasOutlastedAColdStart \
   define_mutation never-renew-a-login StreamHistories \
-  'findOrAddRecord(session).loginEpoch = epoch;' ''
+  'findOrAddRecord(session).setLoginEpoch(epoch);' ''
 test=gateway.ResumeAfterRestoreTest#shouldTellAMemberThatItsFillIsVoidAndNotReuseItsMatchId \
   define_mutation keep-the-id-range-at-a-cold-start MarketState \
   'MarketRules.computeIdRangeStart(tradingDay, timestampNs)' '0'

@@ -59,7 +59,8 @@
     <field name="cancelOnDisconnectMs" id="11" type="OptionalInt32" sinceVersion="4" description="Of the current login."/>
     <field name="segmentCount" id="30" type="OptionalInt32" sinceVersion="4" description="Of the stream's history."/>
     <field name="loginEpoch" id="31" type="OptionalInt64" sinceVersion="4" description="Of the login or its last renewal."/>
-    <field name="previousLoginEpoch" id="32" type="OptionalInt64" sinceVersion="4" description="Likewise, of the one before."/>
+    <field name="previousLoginEpoch" id="32" type="OptionalInt64" sinceVersion="4" description="The epoch that applies to the login's own position."/>
+    <field name="resumeEpoch" id="33" type="OptionalInt64" sinceVersion="4" description="loginEpoch of the last login without SKIP_REPORTS."/>
   </sbe:message>
 
   <sbe:message name="SubscribeJournal" id="56" description="From a publisher: stream the saved entries from position.">

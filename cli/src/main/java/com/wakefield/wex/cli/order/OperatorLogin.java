@@ -125,7 +125,8 @@ final class OperatorLogin {
     }
 
     private ConsoleSession connect(ClusterConfig config, Account account, Duration timeout) {
-        int flags = (takesOver ? LoginFlags.NONE : LoginFlags.REJECT_IF_IN_USE)
+        int flags = LoginFlags.SKIP_REPORTS
+                | (takesOver ? LoginFlags.NONE : LoginFlags.REJECT_IF_IN_USE)
                 | (gracePeriodMs == null ? LoginFlags.KEEP_CANCEL_ON_DISCONNECT : LoginFlags.NONE);
         return new ConsoleSession(
                 config,

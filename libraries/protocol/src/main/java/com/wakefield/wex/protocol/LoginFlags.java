@@ -10,7 +10,16 @@ public final class LoginFlags {
     /** The grace period of the session's previous login stays in force, if there was a previous login. */
     public static final int KEEP_CANCEL_ON_DISCONNECT = 2;
 
-    private static final int ALL = REJECT_IF_IN_USE | KEEP_CANCEL_ON_DISCONNECT;
+    /**
+     * No other client resumes from this client's reports, so after a cold start the member's own position is still
+     * checked. A gateway sets it for a login that neither names a position nor replays the day.
+     */
+    public static final int SKIP_REPORTS = 4;
+
+    /** Only in the journal: the gateway has forwarded the login before it could check its resume position. */
+    public static final int UNCHECKED_POSITION = 128;
+
+    private static final int ALL = REJECT_IF_IN_USE | KEEP_CANCEL_ON_DISCONNECT | SKIP_REPORTS;
 
     private LoginFlags() {}
 
@@ -20,6 +29,14 @@ public final class LoginFlags {
 
     public static boolean rejectsIfInUse(int flags) {
         return (flags & REJECT_IF_IN_USE) != 0;
+    }
+
+    public static boolean skipsReports(int flags) {
+        return (flags & SKIP_REPORTS) != 0;
+    }
+
+    public static boolean hasUncheckedPosition(int flags) {
+        return (flags & UNCHECKED_POSITION) != 0;
     }
 
     public static boolean keepsCancelOnDisconnect(int flags) {

@@ -11,6 +11,7 @@ import com.wakefield.wex.protocol.codec.LoginAcceptedEncoder;
 import com.wakefield.wex.protocol.codec.LoginDecoder;
 import com.wakefield.wex.protocol.codec.LoginRejectReason;
 import com.wakefield.wex.protocol.codec.OrderRequestDecoder;
+import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
@@ -48,6 +49,7 @@ final class MemberLogin {
     private final int gracePeriodMs;
     private final long highestSentOrderId;
     private final short flags;
+    private final ReplayStart replayStart;
     private final long startNs;
     private final LoginMeter meter;
     private final LoginStreams streams;
@@ -82,6 +84,7 @@ final class MemberLogin {
         this.gracePeriodMs = gracePeriodMs;
         this.highestSentOrderId = login.highestSentOrderId();
         this.flags = login.loginFlags();
+        this.replayStart = login.replayStart();
         this.startNs = loop.getNowNs();
         this.streams = new LoginStreams(loop, member, login.replayStart(), partitions.size());
         this.output = new MemberOutput(loop, member.getConnection(), id.session(), meter, streams::resumeStreams);
@@ -271,6 +274,7 @@ final class MemberLogin {
     }
 
     private void submitInput(PartitionClient partition) {
+        int inputFlags = flags | resumeChecks[partition.getIndex()].computeLoginFlags(replayStart);
         partition
                 .getLogins()
                 .submitInput(
@@ -279,7 +283,7 @@ final class MemberLogin {
                                 .openingLoginNumber(
                                         member.getResumePositions().getOpeningLoginNumber(partition.getIndex()))
                                 .highestSentOrderId(highestSentOrderId)
-                                .loginFlags(flags)));
+                                .loginFlags((short) inputFlags)));
     }
 
     private boolean isPhaseComplete(IntPredicate hasAnswered) {

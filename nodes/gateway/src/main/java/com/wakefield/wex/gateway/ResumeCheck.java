@@ -1,6 +1,8 @@
 package com.wakefield.wex.gateway;
 
 import com.wakefield.wex.gateway.resume.ResumePoint.Outcome;
+import com.wakefield.wex.protocol.LoginFlags;
+import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 
 /**
@@ -40,6 +42,14 @@ final class ResumeCheck {
         return valid;
     }
 
+    /** Returns the {@link LoginFlags} that follow from the position, for a login with {@code replayStart}. */
+    int computeLoginFlags(ReplayStart replayStart) {
+        boolean skipsReports = replayStart == ReplayStart.LOGIN
+                && positions.getLastSequence(stream.getSession(), partition.getIndex(), -1) < 0;
+        return (skipsReports ? LoginFlags.SKIP_REPORTS : LoginFlags.NONE)
+                | (valid ? LoginFlags.NONE : LoginFlags.UNCHECKED_POSITION);
+    }
+
     /** Returns whether another client has logged in since the partition last confirmed a login of {@code clientId}. */
     boolean showsTakeover(SessionStatusDecoder status, long clientId) {
         return openingLoginNumber != 0 && status.loginNumber() > openingLoginNumber && status.clientId() != clientId;
@@ -51,18 +61,19 @@ final class ResumeCheck {
      */
     boolean checkStatus(SessionStatusDecoder status) {
         boolean isOwnLogin = status.loginToken() == loginToken;
-        positions.setLastLoginEpoch(
-                partition.getIndex(), isOwnLogin ? status.previousLoginEpoch() : status.loginEpoch());
-        if (isOwnLogin
-                && stream.getHistory().hasHistoryAfter(status.loginEpoch())
-                && !partition.tryRenewLogin(stream.getSession())) {
-            stream.requestNewerStatus();
-        }
+        long earlierEpoch = openingLoginNumber == status.loginNumber() ? status.loginEpoch() : status.resumeEpoch();
+        positions.setLastLoginEpoch(partition.getIndex(), isOwnLogin ? status.previousLoginEpoch() : earlierEpoch);
         valid = valid
                 || positions
                                 .resolvePosition(partition.getIndex(), stream, status, 0)
                                 .outcome()
                         != Outcome.REJECT;
+        if (isOwnLogin
+                && valid
+                && stream.getHistory().hasHistoryAfter(status.loginEpoch())
+                && !partition.tryRenewLogin(stream.getSession())) {
+            stream.requestNewerStatus();
+        }
         needsBarrier = !valid;
         return valid || status.appliedPosition() < barrierPosition;
     }

@@ -13,9 +13,9 @@ import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.SettingsTable;
+import com.wakefield.wex.protocol.LoginFlags;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.Side;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import java.util.Collections;
 import java.util.List;
@@ -95,7 +95,6 @@ class ResumeAfterRestoreTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 424, message = "the login from a lost report is rejected")
     void shouldRejectAReusedNumberAfterALoginThatNamedNoPosition() {
         reuseReportNumbers(List.of(buyer), 1);
         List<StreamPosition> positions = getBuyersNumbers();
@@ -108,6 +107,38 @@ class ResumeAfterRestoreTest {
         assertThat(nextRun.isTerminated())
                 .as("the login from a lost report is rejected")
                 .isTrue();
+        assertThat(nextRun.getTerminationCause()).contains("report that does not exist");
+    }
+
+    @Test
+    void shouldRejectAReusedNumberAfterAToolHasReconnected() {
+        reuseReportNumbers(List.of(buyer), 1);
+        List<StreamPosition> positions = getBuyersNumbers();
+        TestMember tool = exchange.connect(
+                exchange.createOptions(1, ReplayStart.LOGIN, List.of()).withLoginFlags(LoginFlags.SKIP_REPORTS));
+        exchange.waitUntil(tool.getSession()::isCaughtUp);
+        tool.getProcess().resetConnections(1);
+        exchange.waitUntil(
+                () -> tool.getDisconnectCount() > 0 && tool.getSession().isCaughtUp());
+        tool.getProcess().crash();
+
+        assertThat(restartBuyer(positions).getTerminationCause()).contains("report that does not exist");
+    }
+
+    @Test
+    void shouldRejectAReusedNumberAgainAfterALoginThatWasAcceptedDuringAnOutage() {
+        reuseReportNumbers(List.of(buyer), 1);
+        List<StreamPosition> positions = getBuyersNumbers();
+        exchange.getReplicas(0).forEach(replica -> exchange.getProcess(replica).pause());
+        exchange.runForMs(3_000);
+        TestMember firstRun = exchange.connect(exchange.createOptions(1, ReplayStart.START_OF_DAY, positions));
+        exchange.waitUntil(firstRun.getSession()::isLoggedIn);
+        exchange.getReplicas(0).forEach(replica -> exchange.getProcess(replica).resume());
+        exchange.waitUntil(firstRun::isTerminated);
+
+        TestMember nextRun = restartBuyer(positions);
+
+        assertThat(nextRun.isTerminated()).isTrue();
         assertThat(nextRun.getTerminationCause()).contains("report that does not exist");
     }
 

@@ -103,6 +103,7 @@ final class PartitionState implements StateMachine {
                 engine.getGracePeriodMs(session),
                 engine.getLastReportSequence(session),
                 streamHistories.getLoginEpoch(session),
+                streamHistories.getResumeEpoch(session),
                 streamHistories.getPreviousLoginEpoch(session));
     }
 
@@ -233,7 +234,7 @@ final class PartitionState implements StateMachine {
 
     private void onLogin(LoginInputDecoder login) {
         if (getEngine().getLoginToken(login.session()) == login.loginToken()) {
-            streamHistories.recordLogin(login.session(), login.loginToken());
+            streamHistories.recordLogin(login);
             clientLogins.onLogin(login);
         }
         if (listener != null) {

@@ -1,7 +1,9 @@
 package com.wakefield.wex.partition.history;
 
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.LoginFlags;
 import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
@@ -36,6 +38,16 @@ public final class StreamHistories {
         long loginToken;
         long loginEpoch;
         long previousLoginEpoch;
+        long resumeEpoch;
+        int loginNumber;
+        boolean skipsReports;
+
+        void setLoginEpoch(long newEpoch) {
+            loginEpoch = newEpoch;
+            if (!skipsReports) {
+                resumeEpoch = newEpoch;
+            }
+        }
     }
 
     public void onEntry(LogRecord entry) {
@@ -51,19 +63,27 @@ public final class StreamHistories {
         return currentSessions.get(report.session()) ? 0 : addSegments(report);
     }
 
-    /** Ignores a repeated login, and an input without effect, whose {@code loginToken} is 0. */
-    public void recordLogin(int session, long loginToken) {
-        if (chain.getLastId() != History.NO_ID && loginToken != getRecordOrDefault(session).loginToken) {
-            SessionRecord record = findOrAddRecord(session);
-            record.loginToken = loginToken;
-            record.previousLoginEpoch = record.loginEpoch;
-            record.loginEpoch = epoch;
+    /**
+     * Ignores a repeated login, and an input without effect, whose token is 0. A login with an unchecked position may
+     * yet be rejected, so it keeps the earlier epoch until {@link #renewLogin}.
+     */
+    public void recordLogin(LoginInputDecoder login) {
+        if (chain.getLastId() != History.NO_ID
+                && login.loginToken() != getRecordOrDefault(login.session()).loginToken) {
+            SessionRecord record = findOrAddRecord(login.session());
+            record.previousLoginEpoch =
+                    login.openingLoginNumber() == record.loginNumber ? record.loginEpoch : record.resumeEpoch;
+            record.loginToken = login.loginToken();
+            record.loginNumber = login.loginNumber();
+            record.skipsReports = LoginFlags.skipsReports(login.loginFlags());
+            record.setLoginEpoch(
+                    LoginFlags.hasUncheckedPosition(login.loginFlags()) ? record.previousLoginEpoch : epoch);
         }
     }
 
-    /** Records that the connection of the last login of {@code session} has outlasted a cold election. */
+    /** Records that the last login of {@code session} has a valid position in the current history. */
     public void renewLogin(int session) {
-        findOrAddRecord(session).loginEpoch = epoch;
+        findOrAddRecord(session).setLoginEpoch(epoch);
     }
 
     public boolean needsLoginRenewal(int session) {
@@ -72,6 +92,11 @@ public final class StreamHistories {
 
     public long getLoginEpoch(int session) {
         return getRecordOrDefault(session).loginEpoch;
+    }
+
+    /** Returns the epoch of the last login of {@code session} from whose reports another client may resume. */
+    public long getResumeEpoch(int session) {
+        return getRecordOrDefault(session).resumeEpoch;
     }
 
     public long getPreviousLoginEpoch(int session) {
@@ -103,6 +128,9 @@ public final class StreamHistories {
             output.writeLong(entry.getValue().loginToken);
             output.writeLong(entry.getValue().loginEpoch);
             output.writeLong(entry.getValue().previousLoginEpoch);
+            output.writeLong(entry.getValue().resumeEpoch);
+            output.writeInt(entry.getValue().loginNumber);
+            output.writeBoolean(entry.getValue().skipsReports);
             output.writeInt(entry.getValue().history.size());
             for (Segment segment : entry.getValue().history.segments()) {
                 output.writeLong(segment.historyId());
@@ -120,6 +148,9 @@ public final class StreamHistories {
             record.loginToken = input.readLong();
             record.loginEpoch = input.readLong();
             record.previousLoginEpoch = input.readLong();
+            record.resumeEpoch = input.readLong();
+            record.loginNumber = input.readInt();
+            record.skipsReports = input.readBoolean();
             List<Segment> segments = new ArrayList<>();
             for (int segmentCount = input.readInt(); segments.size() < segmentCount; ) {
                 segments.add(new Segment(input.readLong(), input.readLong(), input.readLong()));

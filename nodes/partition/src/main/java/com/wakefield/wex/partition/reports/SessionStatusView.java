@@ -15,6 +15,7 @@ public record SessionStatusView(
         int cancelOnDisconnectMs,
         long lastReportSequence,
         long loginEpoch,
+        long resumeEpoch,
         long previousLoginEpoch) {
 
     /** Sets this record's fields in {@code encoder}, and returns it. */
@@ -28,6 +29,7 @@ public record SessionStatusView(
                 .cancelOnDisconnectMs(cancelOnDisconnectMs)
                 .lastReportSequence(lastReportSequence)
                 .loginEpoch(loginEpoch)
+                .resumeEpoch(resumeEpoch)
                 .previousLoginEpoch(previousLoginEpoch);
     }
 }
