@@ -14,7 +14,7 @@ journal and echo, so no native message or file changes. A restarted shard replay
 ClOrdID and as a name of its order. A collision can refuse a new ClOrdID, but never admits a repeat.
 
 An order is not forwarded before that replay. A restarted shard looks like a new day until a partition answers, so an order for a partition
-that the session has never reached gets busy, or ReasonCode 107 with PossResend (bug 303). Once the loss is known, every order gets 107 until all partitions are replayed.
+that the session has never reached gets ReasonCode 107 (bugs 303 and 417). Once the loss is known, every order gets 107 until all partitions are replayed.
 
 Cancels are held instead. A cancel waits for the replay of its order's partition, a mass cancel with a Side covers a partition's orders at the end
 of its replay, and any other mass cancel is sent to each partition after its replay (`FixPartitionMassCancel`). One whose digest a replay has shown gets
@@ -50,8 +50,6 @@ the same data on all nodes that are up, but need different answers.
 | Reached only a partition that is now down, and the ClOrdID returns in a cancel for another (`shouldRunACancelWhoseClOrdIdOnlyAnUnavailablePartitionKnowsAndKeepThatOrder`) | If the ClOrdID is new, the cancel must run without waiting for that partition. Copying each ClOrdID to all partitions first would make every order depend on all of them |
 | Was answered by the shard alone, as with busy | Only the lost journals had it. A reply that waited for a partition could not be sent when that is down or overloaded, which is what busy reports. The repeat is the first effect |
 
-A shard that has lost its start records too looks new, and starts without the command. A repeated order for a partition that is down can then get busy although its first copy took effect, which is open as [bug 417](417-fix-busy-after-lost-start-records.md). If no partition that is up has seen the session, the nodes that are up hold the same data as before its first Logon
-of an ordinary day, when busy is right (bug 303). If one has, it reveals the loss unless a failover has taken a login number (bug 353). Login numbers that start
-lower in each later journal would close that gap, but not the first; they were not built.
+A shard that has lost its start records too looks new, and starts without the command. [Bug 417](417-fix-busy-after-lost-start-records.md) covers its answers until a partition reveals the loss.
 
 The lost data is also why later reports of an earlier order have its native order ID as ClOrdID, as fbfc45e documented, until a replace names it: a digest cannot be inverted.

@@ -10,6 +10,7 @@ Status: fixed.
 
 **Fix.** Such an order is still not forwarded, but gets busy as in fbfc45e, unless it has PossResend or the loss is known.
 
-**Test.** `RestartedShardTest.shouldAnswerBusyOnAnOrdinaryDayIfAPartitionIsDownAtTheFirstLogon`.
+**Cost.** After a loss that no partition has revealed yet, a repeat without PossResend got busy although its first copy took effect. That is
+[bug 417](417-fix-busy-after-lost-start-records.md), whose fix returns to 107 in format 5, with a Text that no longer calls the order a duplicate.
 
-**Cost.** After a loss that no partition has revealed yet, a repeat without PossResend gets busy although its first copy took effect.
+**Test.** `RestartedShardTest.shouldRefuseOnlyTheOrdersOfAPartitionThatIsDownAtTheFirstLogon`.

@@ -323,12 +323,12 @@ class HeldCancelTest extends RestartedShardTestBase {
         other.sendLogon("");
         other.send("35=F|11=early|41=A");
         other.expectMessage("35=A");
-        other.expectMessage("35=9|11=early|5002=102");
+        other.expectMessage("35=9|11=early|5002=107");
 
         other.send("35=F|11=late|41=A");
         other.sendOrder("11=A");
 
-        other.expectMessage("35=9|11=late|5002=102");
+        other.expectMessage("35=9|11=late|5002=107");
         other.expectMessage("150=0|11=A");
         getReplicaProcesses(1).forEach(SimulatedProcess::resume);
         exchange.runForMs(3_000);

@@ -11,7 +11,6 @@ import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.List;
@@ -319,13 +318,37 @@ class RestartedShardTest extends RestartedShardTestBase {
     }
 
     @Test
-    @ExpectedFailure(bug = 417, message = "5002=\"107\"")
     void shouldNotAnswerBusyToARepeatAfterTheLossOfTheStartRecords() {
         restartShardWithoutRevealingTheLoss();
 
         member.sendOrder("11=Z|55=ZETA");
 
         member.expectMessage("150=8|11=Z|5002=107");
+    }
+
+    @Test
+    void shouldNotCallAnOrderUnknownAfterTheLossOfTheStartRecords() {
+        restartShardWithoutRevealingTheLoss();
+
+        member.send("35=H|11=Z|55=ZETA|54=1");
+        member.expectMessage("150=I|5002=107");
+        member.sendOrder("35=G|11=replace|41=Z|55=ZETA|38=50");
+        member.expectMessage("35=9|11=replace|5002=107");
+        member.send("35=F|11=cancel|41=Z");
+        member.expectMessage("35=9|11=cancel|5002=107");
+    }
+
+    @Test
+    void shouldCancelASideInAnUnavailablePartitionAfterTheLossOfTheStartRecords() {
+        restartShardWithoutRevealingTheLoss();
+        member.enterOrder("11=A|54=2");
+
+        member.send("35=q|11=cancel|530=7|54=1");
+        member.expectSilence();
+        exchange.getConfig().getReplicas(1).forEach(exchange::startNode);
+
+        member.expectMessage("150=0|55=ZETA");
+        member.expectMessage("150=4|55=ZETA");
     }
 
     @Test
@@ -343,12 +366,17 @@ class RestartedShardTest extends RestartedShardTestBase {
     }
 
     @Test
-    void shouldAnswerBusyOnAnOrdinaryDayIfAPartitionIsDownAtTheFirstLogon() {
+    void shouldRefuseOnlyTheOrdersOfAPartitionThatIsDownAtTheFirstLogon() {
         getReplicaProcesses(1).forEach(SimulatedProcess::crash);
         TestInitiator other = exchange.logOn("fix-2");
 
         other.sendOrder("11=Z|55=ZETA");
 
-        other.expectMessage("150=8|5002=100");
+        other.expectMessage("150=8|5002=107");
+        other.enterOrder("11=A");
+        exchange.getConfig().getReplicas(1).forEach(exchange::startNode);
+        exchange.waitUntilReady();
+        exchange.runForMs(2_000);
+        other.enterOrder("11=Y|55=ZETA");
     }
 }

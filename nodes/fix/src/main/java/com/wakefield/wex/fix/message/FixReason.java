@@ -13,7 +13,7 @@ public enum FixReason {
     UNSUPPORTED_INSTRUCTION(106, "unsupported field or value"),
     UNVERIFIABLE_RESEND(
             107,
-            "possible duplicate: the earlier ClOrdIDs of this session may be lost; this copy had no effect, but an earlier one may have");
+            "unverifiable ClOrdID: the earlier ones of this session are lost or unreachable; this copy had no effect, but an earlier one may have");
 
     private static final FixReason[] REASONS = values();
 

@@ -20,7 +20,10 @@ public enum FixFormat {
      */
     V4(4),
 
-    /** Stores the inputs and reports of message version 4. */
+    /**
+     * Stores the inputs and reports of message version 4, and assumes that a partition has earlier orders until it has
+     * been replayed.
+     */
     V5(5);
 
     public static final FixFormat CURRENT = V5;

@@ -182,7 +182,7 @@ final class RequestProcessor {
                         : MassCancelRequestTypeValues.CancelOrdersForASecurity);
         ClOrdIds.copyId(input, message.order().symbol(symbol).side(input.side()));
         outbox.replyTo(session, input);
-        return message.liquidity((short) (state.getFormat().isBefore(FixFormat.V5) ? 0 : 1));
+        return message.liquidity((short) (isBeforeV5() ? 0 : 1));
     }
 
     /**
@@ -205,7 +205,7 @@ final class RequestProcessor {
     private boolean mayRepeatLostRequest(SessionState session, FixRequestInputDecoder input) {
         boolean isUnverified = Booleans.decode(input.possResend())
                 ? session.hasLostHistory || Booleans.decode(input.precedesReplay())
-                : lacksEarlierOrders(session);
+                : lacksEarlierOrders(session) || (Booleans.decode(input.precedesReplay()) && !isBeforeV5());
         return isUnverified && !Requests.isCancel(input.request().action()) && !isBeforeV4();
     }
 
@@ -324,7 +324,19 @@ final class RequestProcessor {
     }
 
     private void rejectForTarget(SessionState session, FixRequestInputDecoder input, @Nullable Order target) {
-        sendReject(session, input, target, (target == null ? FixReason.UNKNOWN_ORDER : FixReason.NOT_OPEN).getCode());
+        FixReason reason = FixReason.NOT_OPEN;
+        if (target == null) {
+            // A cancel has no symbol, so its order could be in any partition.
+            boolean isUnverified = hasUnreplayedPartition(session)
+                    && (input.request().action() == Action.CANCEL || Booleans.decode(input.precedesReplay()));
+            reason = isUnverified ? FixReason.UNVERIFIABLE_RESEND : FixReason.UNKNOWN_ORDER;
+        }
+        sendReject(session, input, target, reason.getCode());
+    }
+
+    /** Such a partition may have orders from before a loss of the journal that nothing has revealed. */
+    private boolean hasUnreplayedPartition(SessionState session) {
+        return !session.hasReplayedDay && !isBeforeV5();
     }
 
     private void addAlias(SessionState session, FixRequestInputDecoder input, Order order, long key) {
@@ -443,7 +455,8 @@ final class RequestProcessor {
                 outbox.startOrderMessage(FIX44MsgTypes.ExecutionReport, ExecTypeValues.OrderStatus);
         ClOrdIds.copyIdToOrig(input, message);
         if (order == null) {
-            FixReason reason = lacksEarlierOrders(session) ? FixReason.UNVERIFIABLE_RESEND : FixReason.UNKNOWN_ORDER;
+            boolean isUnverified = lacksEarlierOrders(session) || hasUnreplayedPartition(session);
+            FixReason reason = isUnverified ? FixReason.UNVERIFIABLE_RESEND : FixReason.UNKNOWN_ORDER;
             describeRejectedOrder(input, message.reason(reason.getCode()).order());
         } else {
             outbox.setOrder(order);
@@ -523,6 +536,10 @@ final class RequestProcessor {
         return UsedClOrdIds.isDigest(refusedTarget)
                 ? orders.findByAlias(refusedTarget)
                 : orders.findByFirstOrderId(refusedTarget);
+    }
+
+    boolean isBeforeV5() {
+        return state.getFormat().isBefore(FixFormat.V5);
     }
 
     private boolean isBeforeV4() {

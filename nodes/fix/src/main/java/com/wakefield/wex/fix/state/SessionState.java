@@ -242,8 +242,8 @@ public final class SessionState {
         return !order.hasKnownTerms() && !isReplayed(order.getPartition());
     }
 
-    /** Returns whether a partition may still replay orders from before a loss of the journal. */
-    boolean mayHaveUnknownOrders() {
+    /** Returns whether format 4 expects a partition to replay orders from before a loss of the journal. */
+    boolean mayHaveUnknownOrdersInV4() {
         return !hasReplayedDay
                 && (hasLostHistory
                         || replayedPartitions.isEmpty()

@@ -150,7 +150,8 @@ final class SideCancelProcessor {
         if (session.sideCancels.getRequestIds().isEmpty()) {
             return;
         }
-        boolean mayHaveUnknownOrders = session.mayHaveUnknownOrders();
+        boolean mayHaveUnknownOrders =
+                requests.isBeforeV5() ? session.mayHaveUnknownOrdersInV4() : !session.hasReplayedDay;
         for (SideCancels.Progress finished = session.sideCancels.pollFinished(mayHaveUnknownOrders);
                 finished != null;
                 finished = session.sideCancels.pollFinished(mayHaveUnknownOrders)) {
