@@ -6,8 +6,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.transport.StageLatencies.Stage;
 import com.wakefield.wex.transport.auth.CredentialLease;
+import com.wakefield.wex.transport.tcp.FlushScheduler;
+import com.wakefield.wex.transport.tcp.FrameCompressor;
+import com.wakefield.wex.transport.tcp.FrameReader;
 import com.wakefield.wex.transport.timing.RunningClock;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -42,9 +44,7 @@ public final class EventLoop implements AutoCloseable {
     private final FrameReader frameReader = new FrameReader(this::getCompressor);
     private final PriorityQueue<Timer> timers = new PriorityQueue<>(Timer.QUEUE_ORDER);
     private final List<Agent> agents = new ArrayList<>();
-    private final ArrayDeque<Connection> unflushedConnections = new ArrayDeque<>();
-    private final WritePacer prioritizedPacer = new WritePacer();
-    private final WritePacer pacer = new WritePacer();
+    private final FlushScheduler flushScheduler = new FlushScheduler(this);
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final StageLatencies stageLatencies = new StageLatencies();
     private final CredentialLease credentialLease;
@@ -242,17 +242,16 @@ public final class EventLoop implements AutoCloseable {
             workCount += agents.get(index).doWork(nowNs);
             refreshTime();
         }
-        workCount += prioritizedPacer.flushIfDue(nowNs) + pacer.flushIfDue(nowNs) + unflushedConnections.size();
-        finishIteration(workCount > 0);
+        workCount += flushOutputs();
+        if (workCount > 0) {
+            stageLatencies.record(Stage.ITERATION, nowNs - workStartNs);
+        }
         return workCount;
     }
 
     /** Returns the monotonic time by which the loop must run even if no socket is ready, or {@code Long.MAX_VALUE}. */
     public long getNextDeadlineNs() {
-        long nextRoundNs = Math.min(prioritizedPacer.getDeadlineNs(nowNs), pacer.getDeadlineNs(nowNs));
-        return tasks.isEmpty() && unflushedConnections.isEmpty()
-                ? Math.min(getNextTimerDeadlineNs(), nextRoundNs)
-                : nowNs;
+        return tasks.isEmpty() ? Math.min(getNextTimerDeadlineNs(), flushScheduler.getDeadlineNs()) : nowNs;
     }
 
     @Override
@@ -291,14 +290,8 @@ public final class EventLoop implements AutoCloseable {
         return frameReader;
     }
 
-    void scheduleFlush(Connection connection, boolean paced, boolean prioritized) {
-        if (paced) {
-            (prioritized ? prioritizedPacer : pacer).scheduleFlush(connection);
-        } else if (prioritized) {
-            unflushedConnections.addFirst(connection);
-        } else {
-            unflushedConnections.addLast(connection);
-        }
+    FlushScheduler getFlushScheduler() {
+        return flushScheduler;
     }
 
     void onTimerScheduled(long deadlineNs) {
@@ -348,14 +341,12 @@ public final class EventLoop implements AutoCloseable {
         return pollDurationNs <= pollTimeoutNs + MAX_WAKE_UP_DELAY_NS ? Math.min(pollDurationNs, pollTimeoutNs) : 0;
     }
 
-    private void finishIteration(boolean hadWork) {
-        if (!unflushedConnections.isEmpty()) {
-            long flushStartNs = nowNs;
-            Connection.flushAll(unflushedConnections);
-            stageLatencies.record(Stage.REPLY, nowNs - flushStartNs);
+    private int flushOutputs() {
+        long startNs = nowNs;
+        int outputCount = flushScheduler.flushDueOutputs();
+        if (outputCount > 0) {
+            stageLatencies.record(Stage.REPLY, nowNs - startNs);
         }
-        if (hadWork) {
-            stageLatencies.record(Stage.ITERATION, nowNs - workStartNs);
-        }
+        return outputCount;
     }
 }

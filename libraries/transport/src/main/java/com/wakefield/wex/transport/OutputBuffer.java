@@ -1,5 +1,6 @@
 package com.wakefield.wex.transport;
 
+import com.wakefield.wex.transport.tcp.FrameCompressor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.agrona.BufferUtil;
@@ -42,7 +43,7 @@ public final class OutputBuffer {
     }
 
     /** Compresses the last {@code length} pending bytes, which must be whole frames. */
-    void compressLastFrames(int length, FrameCompressor compressor) {
+    public void compressLastFrames(int length, FrameCompressor compressor) {
         peakEndOffset = Math.max(peakEndOffset, endOffset);
         endOffset = compressor.compressFrames(buffer, endOffset - length, endOffset);
     }

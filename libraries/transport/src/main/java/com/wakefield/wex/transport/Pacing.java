@@ -2,7 +2,7 @@ package com.wakefield.wex.transport;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-/** What the {@link WritePacer} charges for one write to a connection on a slow network. */
+/** What the event loop charges for one write to a connection on a slow network. */
 public enum Pacing {
     /** The connection is not measured, paced or compressed. */
     NONE(0),

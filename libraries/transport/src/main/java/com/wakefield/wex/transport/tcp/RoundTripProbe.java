@@ -1,15 +1,17 @@
-package com.wakefield.wex.transport;
+package com.wakefield.wex.transport.tcp;
 
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.HeartbeatDecoder;
 import com.wakefield.wex.protocol.codec.HeartbeatEncoder;
+import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.RoundTripEstimator;
 
 /**
  * Measures the lowest round-trip time of a connection, at both ends. A probe is a heartbeat whose {@code replyCount} is
  * the number of replies that are still to follow. Only the connecting end starts probes, so a client that does not know
  * them never receives one.
  */
-final class RoundTripProbe {
+public final class RoundTripProbe {
     /** The first reply gives the connecting end a sample, and the second the accepting end. */
     private static final int REPLY_COUNT = 2;
 
@@ -17,28 +19,25 @@ final class RoundTripProbe {
     private static final int MIN_SAMPLE_COUNT = 3;
 
     private final Connection connection;
+    private final ConnectionOutput output;
     private final HeartbeatEncoder encoder = new HeartbeatEncoder();
     private final HeartbeatDecoder decoder = new HeartbeatDecoder();
     private final RoundTripEstimator estimator = new RoundTripEstimator();
     private boolean awaitingReply;
     private long sentNs;
 
-    RoundTripProbe(Connection connection) {
+    public RoundTripProbe(Connection connection, ConnectionOutput output) {
+        this.output = output;
         this.connection = connection;
     }
 
-    /** Returns the lowest recent round-trip time, or 0 while it is unknown. */
-    long getRoundTripNs() {
-        return estimator.getSampleCount() < MIN_SAMPLE_COUNT ? 0 : estimator.getBaseRoundTripNs();
-    }
-
-    void startUnlessPending(long nowNs) {
+    public void startUnlessPending(long nowNs) {
         if (!awaitingReply) {
             sendProbe(REPLY_COUNT, nowNs);
         }
     }
 
-    void onHeartbeat(Frame heartbeat, long nowNs) {
+    public void onHeartbeat(Frame heartbeat, long nowNs) {
         int replyCount = heartbeat.decode(decoder).replyCount();
         if (replyCount == HeartbeatDecoder.replyCountNullValue()) {
             return;
@@ -46,6 +45,9 @@ final class RoundTripProbe {
         if (awaitingReply) {
             awaitingReply = false;
             estimator.addSample(nowNs - sentNs, nowNs);
+            if (estimator.getSampleCount() >= MIN_SAMPLE_COUNT) {
+                output.setRoundTripNs(estimator.getBaseRoundTripNs());
+            }
         }
         if (replyCount > 0 && replyCount <= REPLY_COUNT) {
             sendProbe(replyCount - 1, nowNs);

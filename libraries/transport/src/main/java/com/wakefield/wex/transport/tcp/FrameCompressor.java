@@ -1,4 +1,4 @@
-package com.wakefield.wex.transport;
+package com.wakefield.wex.transport.tcp;
 
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
@@ -13,7 +13,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * Packs runs of frames into {@code Compressed} frames, for all connections of one event loop. One fast session can
  * otherwise saturate a virtual network. See journal/write-pacing.md.
  */
-final class FrameCompressor {
+public final class FrameCompressor {
     /** Shorter runs have too little repetition, and their cost is that of the packet. */
     static final int MIN_RUN_LENGTH = 1024;
 
@@ -39,7 +39,7 @@ final class FrameCompressor {
     /**
      * Compresses the whole frames from {@code startOffset} to {@code endOffset} in place, and returns their new end.
      */
-    int compressFrames(MutableDirectBuffer buffer, int startOffset, int endOffset) {
+    public int compressFrames(MutableDirectBuffer buffer, int startOffset, int endOffset) {
         int writeOffset = startOffset;
         int readOffset = startOffset;
         while (readOffset < endOffset) {

@@ -1,0 +1,119 @@
+package com.wakefield.wex.transport.tcp;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.transport.ArrivalEstimator;
+import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Socket;
+import java.io.IOException;
+import java.util.function.Consumer;
+
+/** The receiving half of a connection: reads its socket within a quota, and bounds when the input arrived. */
+public final class ConnectionInput {
+    /** A small part of the queue limit, and many times the cost of a system call. */
+    private static final long QUOTA_TIME_SLICE_NS = MICROSECONDS.toNanos(200);
+
+    private static final int QUOTA_READ_LENGTH = 4 * 1024;
+
+    private final EventLoop loop;
+    private final Socket socket;
+    private final FrameReader frameReader;
+    private final Connection connection;
+    private final Consumer<Frame> frameHandler;
+    private final FrameReader.PartialFrame partialFrame = new FrameReader.PartialFrame();
+    private final ArrivalEstimator arrivalEstimator;
+    private int maxFrameLength;
+    private boolean enabled = true;
+    private boolean hasQuota;
+    private long readStartNs;
+    private int stepLength;
+
+    public ConnectionInput(
+            EventLoop loop,
+            Socket socket,
+            FrameReader frameReader,
+            Connection connection,
+            Consumer<Frame> frameHandler) {
+        this.loop = loop;
+        this.socket = socket;
+        this.frameReader = frameReader;
+        this.connection = connection;
+        this.frameHandler = frameHandler;
+        this.arrivalEstimator = new ArrivalEstimator(loop);
+    }
+
+    public void setMaxFrameLength(int length) {
+        maxFrameLength = length;
+    }
+
+    public void enableQuota() {
+        hasQuota = true;
+    }
+
+    public boolean isEnabled() {
+        return enabled;
+    }
+
+    /** Call this when the loop starts or stops polling the socket. */
+    public void setEnabled(boolean enabled) {
+        this.enabled = enabled;
+        if (enabled) {
+            arrivalEstimator.onReadEnabled(socket);
+        } else {
+            arrivalEstimator.onReadDisabled();
+        }
+    }
+
+    public long getArrivalNs() {
+        return arrivalEstimator.getArrivalNs();
+    }
+
+    public long getReadStartNs() {
+        return readStartNs;
+    }
+
+    /** Reads the socket, and passes each complete frame to the handler. */
+    public void readFrames() throws IOException {
+        long startNs = loop.refreshTime();
+        int readLength;
+        do {
+            readLength = frameReader.readFrames(socket, partialFrame, this);
+        } while (hasQuota
+                && readLength == QUOTA_READ_LENGTH
+                && enabled
+                && connection.isOpen()
+                && loop.refreshTime() - startNs < QUOTA_TIME_SLICE_NS);
+        if (enabled && connection.isOpen()) {
+            arrivalEstimator.onReadEnd(socket);
+        }
+    }
+
+    Connection getConnection() {
+        return connection;
+    }
+
+    int getMaxFrameLength() {
+        return maxFrameLength;
+    }
+
+    int getMaxReadLength() {
+        return hasQuota ? QUOTA_READ_LENGTH : maxFrameLength;
+    }
+
+    void onRead(int length, boolean filledBuffer) {
+        readStartNs = loop.getNowNs();
+        stepLength = 0;
+        arrivalEstimator.onRead(length, filledBuffer);
+    }
+
+    void dispatchFrame(Frame frame) {
+        stepLength += frame.getLength();
+        if (stepLength > Connection.STEP_LENGTH) {
+            stepLength = 0;
+            loop.refreshTime();
+        }
+        frameHandler.accept(frame);
+    }
+}
