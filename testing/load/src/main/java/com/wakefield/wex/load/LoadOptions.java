@@ -110,6 +110,18 @@ public final class LoadOptions {
     long floodRate;
 
     @Option(
+            names = "--burst-interval-us",
+            paramLabel = "N",
+            description = "All sessions send at the same instants, every N microseconds, at the same mean rate.")
+    int burstIntervalUs;
+
+    @Option(
+            names = "--price-levels",
+            paramLabel = "N",
+            description = "Resting orders use N levels a side; fewer make deeper queues (default: ${DEFAULT-VALUE}).")
+    int priceLevels = SyntheticMarket.MAX_LEVEL_COUNT;
+
+    @Option(
             names = "--ordered",
             description = "Keep a workload's order per symbol exactly: a row waits for the answers to other sessions' "
                     + "earlier rows in its symbol.")
@@ -192,9 +204,12 @@ public final class LoadOptions {
                         || sessionsPerRank != 1
                         || restingOrders != 0
                         || hotSymbolRate != 0
+                        || burstIntervalUs != 0
+                        || priceLevels != SyntheticMarket.MAX_LEVEL_COUNT
                         || floodRate != 0)) {
-            throw new IllegalArgumentException("--sessions, --fix-sessions, --sessions-per-rank, --resting-orders, "
-                    + "--hot-symbol-rate and --flood-rate apply only to a --profile");
+            throw new IllegalArgumentException(
+                    "--sessions, --fix-sessions, --sessions-per-rank, --resting-orders, "
+                            + "--hot-symbol-rate, --burst-interval-us, --price-levels and --flood-rate apply only to a --profile");
         }
         if (subscribers != 0 && subscriberGroups != null) {
             throw new IllegalArgumentException("give only one of --subscribers and --subscriber-groups");
@@ -217,6 +232,8 @@ public final class LoadOptions {
         requireRange("--sessions-per-rank", sessionsPerRank, 1, 1_000);
         requireRange("--resting-orders", restingOrders, 0, 1_000_000_000);
         requireRange("--flood-rate", floodRate, 0, MAX_RATE);
+        requireRange("--burst-interval-us", burstIntervalUs, 0, 1_000_000);
+        requireRange("--price-levels", priceLevels, 1, SyntheticMarket.MAX_LEVEL_COUNT);
         requireRange("--threads", threads, 1, 256);
         requireRange("--write-interval-us", writeIntervalUs, 0, 1_000_000);
         requireRange("--max-transit-ms", maxTransitMs, 0, Integer.MAX_VALUE);

@@ -11,10 +11,21 @@ final class ProfileSource implements RequestSource {
     private final AliasTable traderTable;
     private final double threadShare;
     private final SplittableRandom random;
-    private double nextTimeNs;
+    private final long burstIntervalNs;
+    private double arrivalNs;
+    private long nextTimeNs;
 
-    /** {@code shares} has each trader's share of the schedule's rate, which is 0 for a drop copy. */
-    ProfileSource(RateSchedule schedule, SyntheticTrader[] traders, double[] shares, SplittableRandom random) {
+    /**
+     * @param shares each trader's share of the schedule's rate, which is 0 for a drop copy
+     * @param burstIntervalNs unless 0, each arrival moves back to the last multiple of it
+     */
+    ProfileSource(
+            RateSchedule schedule,
+            SyntheticTrader[] traders,
+            double[] shares,
+            SplittableRandom random,
+            long burstIntervalNs) {
+        this.burstIntervalNs = burstIntervalNs;
         this.schedule = schedule;
         this.traders = traders;
         this.random = random;
@@ -25,16 +36,16 @@ final class ProfileSource implements RequestSource {
 
     @Override
     public long getNextTimeNs() {
-        return nextTimeNs < schedule.endNs() ? (long) nextTimeNs : EXHAUSTED;
+        return arrivalNs < schedule.endNs() ? nextTimeNs : EXHAUSTED;
     }
 
     @Override
     public boolean sendNext() {
         SyntheticTrader trader = traders[traderTable.sampleIndex(random.nextLong())];
-        if (nextTimeNs < schedule.preloadEndNs()) {
-            trader.enterRestingOrder((long) nextTimeNs);
+        if (arrivalNs < schedule.preloadEndNs()) {
+            trader.enterRestingOrder(nextTimeNs);
         } else {
-            trader.sendRequest((long) nextTimeNs);
+            trader.sendRequest(nextTimeNs);
         }
         advanceTime();
         return true;
@@ -48,7 +59,11 @@ final class ProfileSource implements RequestSource {
     }
 
     private void advanceTime() {
-        double rate = threadShare * schedule.getRate(nextTimeNs);
-        nextTimeNs += random.nextExponential() * RateSchedule.NANOS_PER_SECOND / rate;
+        double rate = threadShare * schedule.getRate(arrivalNs);
+        arrivalNs += random.nextExponential() * RateSchedule.NANOS_PER_SECOND / rate;
+        nextTimeNs = (long) arrivalNs;
+        if (burstIntervalNs > 0) {
+            nextTimeNs -= nextTimeNs % burstIntervalNs;
+        }
     }
 }

@@ -2,6 +2,7 @@ package com.wakefield.wex.load;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
@@ -36,7 +37,7 @@ final class ProfileTraffic implements Traffic {
         double rate = requireNonNull(options.rate).doubleValue();
         schedule = RateSchedule.of(
                 requireNonNull(options.profile), rate, requireNonNull(options.seconds), options.restingOrders);
-        market = new SyntheticMarket(config.listings(), options.hotSymbolRate / rate);
+        market = new SyntheticMarket(config.listings(), options.hotSymbolRate / rate, options.priceLevels);
 
         int floodingCount = options.floodRate > 0 ? 1 : 0;
         List<Account> accounts = rankAccounts(config, options, 1 + floodingCount);
@@ -93,7 +94,7 @@ final class ProfileTraffic implements Traffic {
             traders[index] = new SyntheticTrader(
                     sessions.get(index), market, random, targetOrderCount, options.profile == Profile.OVERLOAD);
         }
-        return new ProfileSource(schedule, traders, shares, random);
+        return new ProfileSource(schedule, traders, shares, random, MICROSECONDS.toNanos(options.burstIntervalUs));
     }
 
     /** Returns at least {@code minCount} sessions, busiest first. The protocols alternate while both have some left. */

@@ -13,16 +13,18 @@ import java.util.stream.IntStream;
  * <em>book side</em> is an int that holds a symbol's index and a side. Immutable.
  */
 final class SyntheticMarket {
-    /** The number of price levels on each side of a book. */
-    static final int LEVEL_COUNT = 64;
+    /** The default and highest number of price levels on each side of a book. */
+    static final int MAX_LEVEL_COUNT = 64;
 
+    private final int levelCount;
     private final long[] symbols;
     private final int[] referencePrices;
     private final int[] partitions;
     private final AliasTable symbolTable;
 
     /** If {@code hotSymbolShare} is above 0, it becomes the share of the listing with the lowest weight. */
-    SyntheticMarket(List<Listing> listings, double hotSymbolShare) {
+    SyntheticMarket(List<Listing> listings, double hotSymbolShare, int levelCount) {
+        this.levelCount = levelCount;
         symbols = listings.stream()
                 .map(Listing::symbol)
                 .mapToLong(Symbols::encode)
@@ -38,6 +40,10 @@ final class SyntheticMarket {
             weights[hotIndex] = hotSymbolShare;
         }
         symbolTable = new AliasTable(weights);
+    }
+
+    int getLevelCount() {
+        return levelCount;
     }
 
     int sampleBookSide(long randomBits) {

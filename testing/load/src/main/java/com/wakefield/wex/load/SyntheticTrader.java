@@ -101,13 +101,13 @@ final class SyntheticTrader {
 
     private void enterMarketableOrder(long intendedTimeNs) {
         int bookSide = market.sampleBookSide(random.nextLong());
-        startEnter(bookSide, -SyntheticMarket.LEVEL_COUNT).timeInForce(TimeInForce.IOC);
+        startEnter(bookSide, -market.getLevelCount()).timeInForce(TimeInForce.IOC);
         session.sendRequest(intendedTimeNs, market.getPartition(bookSide), LoadSession.NO_TAG);
     }
 
     /** Returns a level from 1. The probability falls linearly with the distance from the reference price. */
     private int sampleLevel() {
-        return 1 + Math.min(random.nextInt(SyntheticMarket.LEVEL_COUNT), random.nextInt(SyntheticMarket.LEVEL_COUNT));
+        return 1 + Math.min(random.nextInt(market.getLevelCount()), random.nextInt(market.getLevelCount()));
     }
 
     private RequestEncoder startEnter(int bookSide, int level) {

@@ -1,11 +1,16 @@
 package com.wakefield.wex.load;
 
 import static com.wakefield.wex.load.LoadFixture.ACKNOWLEDGE_ALL;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.wakefield.wex.checker.history.HistoryFile;
+import com.wakefield.wex.checker.history.HistoryReader;
 import com.wakefield.wex.load.LoadFixture.Received;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.codec.Action;
@@ -14,6 +19,7 @@ import com.wakefield.wex.protocol.codec.TimeInForce;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -112,6 +118,38 @@ class ProfileRunTest {
     }
 
     @Test
+    void shouldSendBurstsAtTheSameMeanRateOnFewPriceLevels() throws Exception {
+        LoadSummary summary = fixture.runLoad(
+                output,
+                ACKNOWLEDGE_ALL,
+                "--profile=steady",
+                "--rate=50000",
+                "--seconds=0.2",
+                "--sessions=4",
+                "--threads=2",
+                "--burst-interval-us=50000",
+                "--price-levels=1",
+                "--seed=1");
+
+        for (HistoryFile history : HistoryFile.findAtLeastOne(output)) {
+            Set<Long> timesNs = new HashSet<>();
+            try (HistoryReader reader = history.openReader()) {
+                while (reader.readNext()) {
+                    if (reader.isRequest()) {
+                        timesNs.add(reader.getTimeNs());
+                    }
+                }
+            }
+            assertThat(timesNs).hasSize(4);
+        }
+        assertThat(summary.sent()).isCloseTo(10_000, within(400L));
+        Map<Long, Set<Integer>> pricesBySymbol = fixture.received.stream()
+                .filter(request -> request.action() != Action.CANCEL)
+                .collect(groupingBy(Received::symbol, mapping(Received::price, toSet())));
+        assertThat(pricesBySymbol.values()).allMatch(prices -> prices.size() <= 2);
+    }
+
+    @Test
     void shouldCountRequestsWithoutAnAnswerAfterTheTimeout() throws Exception {
         LoadSummary summary = fixture.runLoad(
                 output,
@@ -142,6 +180,7 @@ class ProfileRunTest {
         "--rate=0, --rate is 0",
         "--seconds=NaN, --seconds is NaN",
         "--sessions=17, --sessions is 17; it must be from 1 to 16",
+        "--price-levels=65, --price-levels is 65; it must be from 1 to 64",
         "--shard=3/2, must be I/N",
         "--ordered, --ordered needs a --workload",
         "--start-at=2000-01-01T00:00:00Z, choose a later time"
