@@ -1,6 +1,6 @@
 # Bug 418: FIX orders miss a deadline that covers two syncs
 
-Status: open.
+Status: fixed.
 
 **Symptom.** `docs/configuration.md` says that the allowance must cover two syncs and the shard's round trips. These are the accepted orders of 800, in simulation, with syncs of exactly 8 ms and links of 0.1 ms:
 
@@ -8,6 +8,9 @@ Status: open.
 |---|---|---|---|---|---|---|---|
 | Accepted | 129 | 772 | 785 | 791 | 795 | 797 | 800 |
 
-**Cause.** Not traced. All pass from a deadline of 25 ms, which fits a third sync for a few orders. Jitter was a wrong guess: the simulated syncs have none.
+**Cause.** A batch that crosses a segment boundary synced the two files in sequence, and then the directory. All replicas cross with the same entry, so no quorum hides it.
+With one large segment, the test passed. Jitter was a wrong guess: the simulated syncs have none.
 
-**Test.** `SyncedOverloadTest.shouldAcceptAStreamOfOrdersWithAnAllowanceOfTwoSyncs` is an expected failure.
+**Fix.** A second thread syncs the earlier file at the same time, and the preallocator syncs the directory when it installs a segment.
+
+**Test.** `SyncedOverloadTest.shouldAcceptAStreamOfOrdersWithAnAllowanceOfTwoSyncs`.

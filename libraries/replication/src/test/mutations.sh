@@ -27,9 +27,16 @@ define_mutation win-before-the-epoch-is-synced Election \
 test=ReplicationScenarioTest#shouldNotApplyEntriesOfAnOlderEpochBeforeTheFirstEntryOfTheNewOneIsSaved \
   define_mutation count-older-epochs-as-saved JournalIndex \
   'epoch == lastEpoch && position > lastEpochPosition' 'true'
-test=ReplicationScenarioTest#shouldKeepNewlyCreatedSegmentsThroughAPowerLossOnceTheyAreSynced \
+test=replication.log.JournalWriterTest \
   define_mutation skip-the-directory-sync SegmentFiles \
   'directory.getDisk().syncDirectory();' ''
+test=replication.log.JournalWriterTest \
+  define_mutation skip-the-directory-sync-of-an-installed-segment SegmentDirectory \
+  'disk.syncDirectory();
+        installedPosition' 'installedPosition'
+test=replication.log.JournalWriterTest \
+  define_mutation publish-after-one-of-two-syncs JournalWriter \
+  'pendingSyncCount.set(2);' 'pendingSyncCount.set(1);'
 define_mutation count-unsynced-copy-in-sync-mode JournalSyncer \
   'return syncBeforeAck ? getSyncedPosition()' 'return false ? getSyncedPosition()'
 test=ReplicationScenarioTest#shouldNeverRemoveASavedEntryWhileARestartedBackupRecovers \

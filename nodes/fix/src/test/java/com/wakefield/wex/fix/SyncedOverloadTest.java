@@ -6,7 +6,6 @@ import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.fix.message.WexTags;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Node;
 import java.util.List;
@@ -109,7 +108,6 @@ class SyncedOverloadTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 418, message = "the accepted orders")
     void shouldAcceptAStreamOfOrdersWithAnAllowanceOfTwoSyncs() {
         assertStreamIsAcceptedWith8MsSyncs(16);
     }

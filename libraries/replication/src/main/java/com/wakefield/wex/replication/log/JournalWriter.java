@@ -3,6 +3,7 @@ package com.wakefield.wex.replication.log;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The journal's thread. It writes the entries in the journal's ring buffer, syncs them, and repeats that without
@@ -14,6 +15,7 @@ import com.wakefield.wex.transport.Worker;
 final class JournalWriter implements AutoCloseable {
     private final EventLoop loop;
     private final Worker worker;
+    private final Worker rolloverWorker;
     private final SegmentDirectory directory;
     private final SegmentFiles files;
     private final RecordBuffer ring;
@@ -22,6 +24,7 @@ final class JournalWriter implements AutoCloseable {
     private final Runnable writeTask = this::writeEntries;
     private final Runnable syncTask = this::syncEntries;
     private final Runnable completionTask = this::completeSync;
+    private final AtomicInteger pendingSyncCount = new AtomicInteger();
     private volatile long endPosition;
     private volatile long writtenPosition;
     private volatile long syncedPosition;
@@ -34,6 +37,7 @@ final class JournalWriter implements AutoCloseable {
             EventLoop loop, SegmentDirectory directory, RecordBuffer ring, int ringLength, boolean syncBeforeAck) {
         this.loop = loop;
         this.worker = loop.createWorker("journal-writer");
+        this.rolloverWorker = loop.createWorker("journal-writer-2");
         this.directory = directory;
         this.files = new SegmentFiles(directory);
         this.ring = ring.createView();
@@ -107,8 +111,34 @@ final class JournalWriter implements AutoCloseable {
     private void syncEntries() {
         syncingPosition = writtenPosition;
 
-        files.syncAppended(syncedPosition, syncingPosition);
-        worker.execute(completionTask);
+        long startPosition = syncedPosition;
+        long lastSegmentPosition = directory.getSegmentPosition(syncingPosition - 1);
+        if (startPosition < lastSegmentPosition) {
+            syncConcurrently(startPosition, lastSegmentPosition);
+        } else {
+            files.syncAppended(startPosition, syncingPosition);
+            worker.execute(completionTask);
+        }
+    }
+
+    /** All replicas cross a segment boundary with the same entry, so two syncs in sequence would delay its commit. */
+    private void syncConcurrently(long startPosition, long lastSegmentPosition) {
+        SegmentFiles earlierFiles = files.createSibling();
+        pendingSyncCount.set(2);
+        rolloverWorker.execute(() -> {
+            try (earlierFiles) {
+                earlierFiles.syncAppended(startPosition, lastSegmentPosition);
+            }
+            rolloverWorker.execute(this::onConcurrentSyncEnded);
+        });
+        files.syncAppended(lastSegmentPosition, syncingPosition);
+        worker.execute(this::onConcurrentSyncEnded);
+    }
+
+    private void onConcurrentSyncEnded() {
+        if (pendingSyncCount.decrementAndGet() == 0) {
+            worker.execute(completionTask);
+        }
     }
 
     /** The event loop starts the thread again for an entry that it appends just after the comparison. */

@@ -27,6 +27,8 @@ import org.slf4j.LoggerFactory;
  */
 final class SegmentDirectory {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentDirectory.class);
+    private static final long NO_SEGMENT = -1;
+    private static final long INSTALLING = -2;
     private static final String RAW_SUFFIX = ".log";
     static final String COMPRESSED_SUFFIX = ".log.zst";
     private static final Pattern SEGMENT_NAME = Pattern.compile("([a-z]+)-([0-9a-f]{16})(.*)");
@@ -37,6 +39,7 @@ final class SegmentDirectory {
     private final int segmentLength;
     private final AtomicLong compressedEndPosition;
     private final AtomicLong transitionCount;
+    private final AtomicLong installedPosition;
     private final BackgroundSyncs backgroundSyncs;
     private final boolean paced;
     private final Object creationLock;
@@ -51,6 +54,7 @@ final class SegmentDirectory {
         this.segmentLength = sizes.segmentLength();
         this.compressedEndPosition = new AtomicLong();
         this.transitionCount = new AtomicLong();
+        this.installedPosition = new AtomicLong(NO_SEGMENT);
         this.backgroundSyncs = new BackgroundSyncs();
         this.paced = false;
         this.creationLock = new Object();
@@ -66,6 +70,7 @@ final class SegmentDirectory {
         this.segmentLength = directory.segmentLength;
         this.compressedEndPosition = directory.compressedEndPosition;
         this.transitionCount = directory.transitionCount;
+        this.installedPosition = directory.installedPosition;
         this.backgroundSyncs = directory.backgroundSyncs;
         this.paced = true;
         this.creationLock = directory.creationLock;
@@ -246,6 +251,9 @@ final class SegmentDirectory {
             decompressSegment(segmentPosition);
         }
         synchronized (creationLock) {
+            if (!hasRawFile(segmentPosition)) {
+                installedPosition.set(NO_SEGMENT);
+            }
             currentSegment.advanceTo(getRawName(segmentPosition));
             return openRawFile(getRawName(segmentPosition));
         }
@@ -257,13 +265,23 @@ final class SegmentDirectory {
         return !hasRawFile(position) && !mayBeCompressed(position);
     }
 
-    /** Renames the file {@code name} to the segment that holds {@code position}, unless that exists. */
+    /** Durably renames the file {@code name} to the segment that holds {@code position}, unless that exists. */
     void installSegment(String name, long position) {
+        long segmentPosition = getSegmentPosition(position);
         synchronized (creationLock) {
-            if (isMissing(position)) {
-                disk.rename(name, getRawName(position));
+            if (!isMissing(position)) {
+                return;
             }
+            disk.rename(name, getRawName(position));
+            installedPosition.set(INSTALLING);
         }
+        disk.syncDirectory();
+        installedPosition.compareAndSet(INSTALLING, segmentPosition);
+    }
+
+    /** Returns true only if the segment's raw file is the last that {@link #installSegment} has made durable. */
+    boolean isDurablyInstalled(long segmentPosition) {
+        return installedPosition.get() == segmentPosition && !mayBeCompressed(segmentPosition);
     }
 
     /**

@@ -100,7 +100,7 @@ public final class SegmentFiles implements AutoCloseable {
      * Makes the raw files of a range, and their directory entries, survive a power loss. Compressed files already do.
      */
     public void sync(long startPosition, long endPosition) {
-        boolean skippedSegment = false;
+        boolean needsDirectorySync = false;
         long lastSegmentPosition = linkedSegmentPosition;
         for (long position = directory.getSegmentPosition(startPosition);
                 position < endPosition;
@@ -110,18 +110,19 @@ public final class SegmentFiles implements AutoCloseable {
             }
             if (rawFile != null) {
                 syncRawFile(rawFile);
+                needsDirectorySync |= position != linkedSegmentPosition && !directory.isDurablyInstalled(position);
                 lastSegmentPosition = position;
             } else if (startPosition < endPosition && directory.isMissing(position)) {
                 throw new DataDeletedException(directory.getDisk(), directory.getRawName(position));
             } else {
-                skippedSegment = true;
+                // If the removal of an unsynced raw file were undone, that file would hide the compressed one.
+                needsDirectorySync = true;
             }
         }
-        // If the removal of an unsynced raw file were undone, that file would hide the compressed one.
-        if (skippedSegment || lastSegmentPosition != linkedSegmentPosition) {
+        if (needsDirectorySync) {
             directory.getDisk().syncDirectory();
-            linkedSegmentPosition = lastSegmentPosition;
         }
+        linkedSegmentPosition = lastSegmentPosition;
     }
 
     /**
@@ -140,6 +141,13 @@ public final class SegmentFiles implements AutoCloseable {
             throw new UncheckedIOException(new IOException("Input/output error in another thread's sync of "
                     + directory.getRawName(failedEndPosition - 1) + " in " + directory.getDisk()));
         }
+    }
+
+    /** Returns a handle for another thread, which does not repeat the last directory sync of this one. */
+    SegmentFiles createSibling() {
+        SegmentFiles sibling = new SegmentFiles(directory);
+        sibling.linkedSegmentPosition = linkedSegmentPosition;
+        return sibling;
     }
 
     /** Closes the open file. A later access opens it again. */
