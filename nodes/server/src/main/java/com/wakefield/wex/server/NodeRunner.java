@@ -23,6 +23,8 @@ import com.wakefield.wex.replication.ReplicaOptions;
 import com.wakefield.wex.replication.ReplicatedNode;
 import com.wakefield.wex.replication.StartConditions;
 import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.server.cpu.CpuAffinity;
+import com.wakefield.wex.server.cpu.CpuPlan;
 import com.wakefield.wex.server.monitor.NodeMonitor;
 import com.wakefield.wex.server.site.PassiveNodes;
 import com.wakefield.wex.server.warmup.FeedWarmUp;

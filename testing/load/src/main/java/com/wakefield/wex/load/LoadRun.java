@@ -8,7 +8,7 @@ import com.wakefield.wex.config.TextFiles;
 import com.wakefield.wex.load.feed.FeedSummary;
 import com.wakefield.wex.load.feed.SubscriberGroup;
 import com.wakefield.wex.load.feed.SubscriberLoad;
-import com.wakefield.wex.server.CpuAffinity;
+import com.wakefield.wex.server.cpu.CpuAffinity;
 import com.wakefield.wex.transport.Clock;
 import com.wakefield.wex.transport.system.SystemClock;
 import java.io.IOException;

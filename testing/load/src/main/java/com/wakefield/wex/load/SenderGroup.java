@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.wakefield.wex.checker.history.HistoryFile;
 import com.wakefield.wex.checker.history.HistoryWriter;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.server.CpuAffinity;
+import com.wakefield.wex.server.cpu.CpuAffinity;
 import com.wakefield.wex.transport.Clock;
 import com.wakefield.wex.transport.system.SystemClock;
 import java.io.IOException;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.server.CpuPlan;
+import com.wakefield.wex.server.cpu.CpuPlan;
 import java.util.List;
 
 /** How the sending threads of this process run. {@link LoadOptions} describes each value. */

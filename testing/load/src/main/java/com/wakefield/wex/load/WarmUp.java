@@ -3,7 +3,7 @@ package com.wakefield.wex.load;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
-import com.wakefield.wex.server.CpuPlan;
+import com.wakefield.wex.server.cpu.CpuPlan;
 import com.wakefield.wex.transport.system.SystemClock;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -8,7 +8,7 @@ import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.protocol.Symbols;
-import com.wakefield.wex.server.CpuAffinity;
+import com.wakefield.wex.server.cpu.CpuAffinity;
 import com.wakefield.wex.transport.system.SystemClock;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,4 +1,4 @@
-package com.wakefield.wex.server;
+package com.wakefield.wex.server.cpu;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -47,7 +47,7 @@ public final class CpuAffinity implements AutoCloseable {
     }
 
     /** Runs {@code task} with the whole process off the dedicated CPUs of other processes, which may be trading. */
-    static void runAvoidingClaimedCpus(CpuPlan plan, Runnable task) {
+    public static void runAvoidingClaimedCpus(CpuPlan plan, Runnable task) {
         CpuAffinity affinity = divideCpus(plan);
         List<Integer> cpus = new ArrayList<>(affinity.allCpus);
         boolean moved =
@@ -77,7 +77,7 @@ public final class CpuAffinity implements AutoCloseable {
     }
 
     /** Gives every thread of this process all of its original CPUs again. */
-    void restoreProcess() {
+    public void restoreProcess() {
         moveProcess(allCpus);
     }
 

@@ -1,4 +1,4 @@
-package com.wakefield.wex.server;
+package com.wakefield.wex.server.cpu;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package com.wakefield.wex.server;
+package com.wakefield.wex.server.cpu;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
@@ -66,7 +66,7 @@ public record CpuPlan(long spinNs, int dedicatedCpuCount, boolean hasMatcherThre
      * Returns whether {@code node} polls and is pinned where the plan allows it. Every cluster has one FIX shard, which
      * may be idle and must not cost the other nodes their CPUs. Only a cluster with more is sized for FIX.
      */
-    static boolean needsOwnCpu(NodeConfig node, List<NodeConfig> nodes) {
+    public static boolean needsOwnCpu(NodeConfig node, List<NodeConfig> nodes) {
         return node.kind().isOnOrderPath()
                 || (node.kind() == NodeKind.FIX_GATEWAY && NodeCounts.of(nodes).fixShards() > 1);
     }
