@@ -37,6 +37,13 @@ final class PlanCommand implements Runnable {
             description = "Chooses --relays and feed_interval_ms for N feed subscribers on small machines.")
     private @Nullable Integer subscriberCount;
 
+    @Option(
+            names = "--fix-daily-requests",
+            paramLabel = "N",
+            defaultValue = "350000",
+            description = "A FIX session's mean requests per day, which size --fix-shards (default: ${DEFAULT-VALUE}).")
+    private int dailyFixRequestCount;
+
     @Mixin
     private DirectoryOption directoryOption;
 
@@ -50,8 +57,8 @@ final class PlanCommand implements Runnable {
     public void run() {
         List<String> hosts = HostsFile.read(hostsFile);
         standbyOptions.validateForNewCluster(hosts);
-        ClusterDirectory directory =
-                clusterOptions.createDistributedCluster(directoryOption.getPath(), hosts, subscriberCount);
+        ClusterDirectory directory = clusterOptions.createDistributedCluster(
+                directoryOption.getPath(), hosts, subscriberCount, dailyFixRequestCount);
         printHosts(directory, hosts);
         standbyOptions
                 .addToNewCluster(directory)

@@ -26,6 +26,14 @@ public record NodeCounts(
 
     private static final int CHILDREN_PER_RELAY = 5;
 
+    /** Twice as many idle sessions take half a core. */
+    private static final int SESSIONS_PER_GATEWAY = 2_500;
+
+    /**
+     * A 16 GB host's default {@code fix_state_bytes}, at 100 bytes for a request with a random 32-character ClOrdID.
+     */
+    private static final long DAILY_REQUESTS_PER_FIX_SHARD = 35_000_000;
+
     public NodeCounts {
         relaysPerTier = List.copyOf(relaysPerTier);
         requireRange("partitions", partitions, 1, MarketRules.MAX_PARTITION_COUNT);
@@ -51,6 +59,23 @@ public record NodeCounts(
     public static NodeCounts forHosts(int hostCount) {
         int partitions = Math.max(1, Math.min(16, hostCount / 8));
         return new NodeCounts(partitions, 2 * partitions, 2, List.of(Math.max(2, partitions)), 1);
+    }
+
+    /**
+     * Returns these counts with enough gateways for all sessions while one is down, and enough FIX shards to hold a day
+     * of {@code dailyFixRequestCount} requests per FIX session.
+     */
+    public NodeCounts expandForSessions(int nativeSessionCount, int fixSessionCount, int dailyFixRequestCount) {
+        requireRange("daily requests per FIX session", dailyFixRequestCount, 1, (int) DAILY_REQUESTS_PER_FIX_SHARD);
+        // A FIX session has a native login too.
+        long sessionCount = (long) nativeSessionCount + fixSessionCount;
+        long sessionsPerShard = Math.min(SESSIONS_PER_GATEWAY, DAILY_REQUESTS_PER_FIX_SHARD / dailyFixRequestCount);
+        return new NodeCounts(
+                partitions,
+                Math.max(gateways, (int) ((sessionCount - 1) / SESSIONS_PER_GATEWAY) + 2),
+                publishersPerPartition,
+                relaysPerTier,
+                Math.max(fixShards, (int) ((fixSessionCount - 1) / sessionsPerShard) + 1));
     }
 
     /** Returns the tiers of a relay tree on small machines. Every tier has a standby. */

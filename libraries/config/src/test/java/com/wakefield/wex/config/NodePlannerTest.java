@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NodePlannerTest {
@@ -27,6 +28,24 @@ class NodePlannerTest {
                 .extracting(NodeConfig::host)
                 .hasSize(3)
                 .doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "600, 2, 350000, 2, 1",
+        "600, 0, 350000, 2, 1",
+        "600, 101, 350000, 2, 2",
+        "10000, 0, 350000, 5, 1",
+        "600, 10000, 350000, 6, 100",
+        "600, 10000, 1000, 6, 4"
+    })
+    void shouldSizeGatewaysAndFixShardsByTheirSessions(
+            int nativeSessionCount, int fixSessionCount, int dailyRequestCount, int gatewayCount, int shardCount) {
+        NodeCounts counts =
+                NodeCounts.forHosts(3).expandForSessions(nativeSessionCount, fixSessionCount, dailyRequestCount);
+
+        assertThat(counts.gateways()).isEqualTo(gatewayCount);
+        assertThat(counts.fixShards()).isEqualTo(shardCount);
     }
 
     @Test

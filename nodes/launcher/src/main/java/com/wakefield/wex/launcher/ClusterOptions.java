@@ -41,7 +41,10 @@ public final class ClusterOptions {
     @Option(names = "--gateways", paramLabel = "N", description = "Order gateways.")
     private @Nullable Integer gateways;
 
-    @Option(names = "--fix-shards", paramLabel = "N", description = "Sets of three FIX gateways (default: 1).")
+    @Option(
+            names = "--fix-shards",
+            paramLabel = "N",
+            description = "Sets of three FIX gateways (default: 1, or in a plan enough for --fix-sessions).")
     private @Nullable Integer fixShards;
 
     @Option(names = "--publishers", paramLabel = "N", description = "Publishers per partition, standbys included.")
@@ -105,7 +108,8 @@ public final class ClusterOptions {
     }
 
     /** Writes the files of a cluster that runs on {@code hosts}, with relays for {@code subscriberCount} if given. */
-    public ClusterDirectory createDistributedCluster(Path path, List<String> hosts, @Nullable Integer subscriberCount) {
+    public ClusterDirectory createDistributedCluster(
+            Path path, List<String> hosts, @Nullable Integer subscriberCount, int dailyFixRequestCount) {
         if (subscriberCount != null) {
             if (relays != null) {
                 throw new IllegalArgumentException("give only one of --relays and --subscribers");
@@ -113,7 +117,11 @@ public final class ClusterOptions {
             relays = NodeCounts.computeRelaysPerTier(subscriberCount);
             settings.putIfAbsent("feed_interval_ms", Integer.toString(SMALL_MACHINE_FEED_INTERVAL_MS));
         }
-        NodeCounts counts = getCounts(NodeCounts.forHosts(hosts.size()));
+        NodeCounts counts = getCounts(NodeCounts.forHosts(hosts.size())
+                .expandForSessions(
+                        requireNonNullElse(sessions, DEFAULT_SESSION_COUNT),
+                        requireNonNullElse(fixSessions, Accounts.ACCOUNTS_PER_OTHER_PROTOCOL),
+                        dailyFixRequestCount));
         int firstPort = requireNonNullElse(basePort, LoopbackPorts.FIRST_PORT);
         return createCluster(path, NodePlanner.planNodes(counts, hosts, firstPort), ClusterSettings.DEFAULTS);
     }
