@@ -7,7 +7,7 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.launcher.DetachedNodes;
-import com.wakefield.wex.protocol.ControlInputs;
+import com.wakefield.wex.replication.backup.OperatorFork;
 import com.wakefield.wex.transport.Node.Role;
 import java.io.Closeable;
 import java.io.IOException;
@@ -55,7 +55,8 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
                 names = "--keep-tail",
                 required = true,
                 description =
-                        "Keeps the entries after POSITION that the command has listed as a tail, with their fills.")
+                        "Keeps the entries after POSITION that the command has listed as a tail, with their fills."
+                                + " Open orders then stay, if every gateway is running and no node has seen a later entry.")
         private boolean keepsTail;
 
         @Option(names = "--void-tail", required = true, description = "Voids that tail.")
@@ -140,25 +141,40 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
                         + partition + ", repeat the command with "
                         + (tail.hasInputs() ? "--keep-tail or --void-tail, and " : "") + "--confirm " + plan
                         + daySuffix);
+        if (report.isLossless(plan, range.endPosition())) {
+            getOutput().println("No node has seen a later entry, so with --keep-tail the open orders stay.");
+        }
     }
 
     private void applyPlan(AdminClient client, ReplicaDirectories directories, RecoveryPlan plan) throws IOException {
         try (Closeable locks = directories.stopReplicas(openLocalDirectory())) {
             long keptPosition = plan.position();
+            boolean keepsOpenOrders = false;
             if (!directories.findInterruptedPlan().equals(Optional.of(plan))) {
                 RecoveryReport report = createReport(client, directories);
                 report.requireMatch(plan, directories.findUsedRecoveryNumber(openLocalDirectory()));
                 keptPosition = report.findTail(plan)
                         .map(range -> selectKeptPosition(directories, plan, range))
                         .orElse(keptPosition);
+                keepsOpenOrders = tailChoice != null && tailChoice.keepsTail && report.isLossless(plan, keptPosition);
             }
             String commandText = "recover-partition --partition " + partition + " --confirm " + plan
-                    + (keptPosition > plan.position() ? " --keep-tail" : "");
+                    + (keptPosition > plan.position() || keepsOpenOrders ? " --keep-tail" : "");
+            OperatorFork fork = new OperatorFork(
+                    plan.recoveryNumber(),
+                    keepsOpenOrders,
+                    false,
+                    new SecureRandom().nextLong(),
+                    client.getOperatorName(),
+                    commandText);
             directories.applyPlan(
                     plan,
                     keptPosition,
-                    ControlInputs.encodeAudit(new SecureRandom().nextLong(), client.getOperatorName(), commandText),
+                    fork.encodeRecoveryInputs(openLocalDirectory()::loadConfig),
                     openLocalDirectory().clusterFile().archiveRoot().isPresent());
+            if (keepsOpenOrders) {
+                printProgress("kept the open orders, since no node has seen a later entry");
+            }
         }
         for (NodeConfig replica : directories.replicas()) {
             printProgress("kept the old data in " + directories.getKeptDirectory(replica, plan.recoveryNumber()));

@@ -6,6 +6,7 @@ import com.wakefield.wex.admin.SeenEntry;
 import com.wakefield.wex.cli.admin.NodeReplies;
 import com.wakefield.wex.cli.output.TextTable;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.history.History;
 import com.wakefield.wex.protocol.packing.PackedOrders;
@@ -16,6 +17,7 @@ import com.wakefield.wex.replication.ReplicaOptions;
 import com.wakefield.wex.replication.SavedEntry;
 import java.io.PrintWriter;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,6 +42,8 @@ record RecoveryReport(
 
     /** {@code fork} is the history at whose start the set has lost saved entries. */
     record TailRange(long startPosition, long endPosition, Optional<History> fork) {}
+
+    private record Loss(long startPosition, long endPosition, String evidence) {}
 
     /** {@code usedRecoveryNumber} is the highest that this host has a record of, apart from its journals. */
     RecoveryPlan proposePlan(int usedRecoveryNumber) {
@@ -77,6 +81,24 @@ record RecoveryReport(
                         getEvidence().findTailEndPosition(journal),
                         getEvidence().findFork(journal)))
                 .findFirst();
+    }
+
+    /**
+     * Returns whether no member can have a report from beyond {@code keptPosition} of the source. A gateway that is
+     * down or has restarted since cannot tell what it has sent.
+     */
+    boolean isLossless(RecoveryPlan plan, long keptPosition) {
+        boolean hasAllGateways =
+                seenEntries.failures().keySet().stream().noneMatch(node -> node.kind() == NodeKind.GATEWAY)
+                        && seenEntries.replies().entrySet().stream()
+                                .allMatch(reply -> reply.getKey().kind() != NodeKind.GATEWAY
+                                        || reply.getValue().position() > 0);
+        return hasAllGateways
+                && journals.entrySet().stream()
+                        .filter(entry -> entry.getKey().name().equals(plan.sourceName()))
+                        .map(Map.Entry::getValue)
+                        .anyMatch(source -> !getEvidence().showsLaterEpoch(source)
+                                && listLosses(source, keptPosition).isEmpty());
     }
 
     void print(PrintWriter output) {
@@ -140,10 +162,19 @@ record RecoveryReport(
     }
 
     private void printLosses(PrintWriter output, String sourceName, JournalSummary source) {
-        long keptPosition = getEvidence().findSavedPosition(source);
         output.println("Missing from " + sourceName + ":");
+        for (Loss loss : listLosses(source, getEvidence().findSavedPosition(source))) {
+            output.println("  positions " + loss.startPosition() + " to " + loss.endPosition() + " (up to "
+                    + (loss.endPosition() - loss.startPosition()) / PackedOrders.HEADER_LENGTH + " order messages), "
+                    + loss.evidence());
+        }
+        output.println("  anything later that members got through a gateway that has stopped since");
+    }
+
+    private List<Loss> listLosses(JournalSummary source, long keptPosition) {
+        List<Loss> losses = new ArrayList<>();
         journals.forEach((replica, journal) ->
-                printLoss(output, keptPosition, journal.reachedPosition(), "once held by " + replica.name()));
+                losses.add(new Loss(keptPosition, journal.reachedPosition(), "once held by " + replica.name())));
         Map<String, SavedEntry> entriesByEvidence = new LinkedHashMap<>();
         seenEntries
                 .replies()
@@ -156,22 +187,15 @@ record RecoveryReport(
                 .filter(entry -> entry.getRecoveryNumber() >= Recoveries.getRecoveryNumber(source.getLastEpoch()))
                 .max(comparing(SavedEntry::end))
                 .ifPresent(entry -> entriesByEvidence.put("recorded as saved on this host", entry));
-        entriesByEvidence.forEach((evidence, entry) -> printLoss(
-                output,
+        entriesByEvidence.forEach((evidence, entry) -> losses.add(new Loss(
                 Math.min(
                         keptPosition,
                         source.intactEntries()
                                 .getEndOfEpoch(entry.end().lastEpoch())
                                 .position()),
                 entry.end().position(),
-                evidence));
-        output.println("  anything later that members got through a gateway that has stopped since");
-    }
-
-    private static void printLoss(PrintWriter output, long startPosition, long endPosition, String evidence) {
-        if (endPosition > startPosition) {
-            output.println("  positions " + startPosition + " to " + endPosition + " (up to "
-                    + (endPosition - startPosition) / PackedOrders.HEADER_LENGTH + " order messages), " + evidence);
-        }
+                evidence)));
+        losses.removeIf(loss -> loss.endPosition() <= loss.startPosition());
+        return losses;
     }
 }

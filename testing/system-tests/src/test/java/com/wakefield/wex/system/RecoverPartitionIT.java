@@ -2,6 +2,7 @@ package com.wakefield.wex.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.client.StreamPosition;
 import com.wakefield.wex.client.TradingSession;
@@ -37,6 +38,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RecoverPartitionIT extends SystemTestBase {
     private static final long RECOVERY_SEQUENCE_GAP = 100_000_000_000L;
@@ -125,6 +128,30 @@ class RecoverPartitionIT extends SystemTestBase {
         assertThat(runWex("order reports --dir D --session 1"))
                 .contains("notice")
                 .doesNotContain("filled");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, filled", "true, canceled"})
+    void shouldKeepOpenOrdersWithTheTailOnlyIfEveryGatewayKnowsThatNothingIsLost(boolean stopsGateway, String outcome)
+            throws IOException {
+        createCluster("--publishers 1 --sessions 4");
+        enterFirstOrder("order enter --dir D --session 1 buy 100 ACME 9.00");
+        List<JsonNode> replicas = findNodes(hasField("kind", "replica"));
+        // No replica must see an election between the kills.
+        sendSignal("STOP", replicas);
+        killNodes(replicas);
+        if (stopsGateway) {
+            killNodes(findNodes(hasField("name", "gateway-0")));
+        }
+        Matcher offer = Pattern.compile("--confirm \\S+").matcher(runWex(RECOVER));
+        assertThat(offer.find()).isTrue();
+
+        runWex(RECOVER + " --keep-tail " + offer.group());
+
+        enterFirstOrder("order enter --dir D --session 2 sell 100 ACME 9.00");
+        assertThat(listEvents(runWex("order reports --dir D --session 1")).stream()
+                        .map(line -> line.split(" ")[0]))
+                .containsSubsequence("accepted", "notice", outcome);
     }
 
     @Test

@@ -15,6 +15,7 @@ import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.transport.Disk;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -60,10 +61,23 @@ public record OperatorFork(
     public void appendToJournal(Disk disk, LogSizes sizes, ClusterConfig config, NodeConfig node, long wallClockNs) {
         List<DirectBuffer> inputs =
                 node.kind() == NodeKind.FIX_GATEWAY ? listShardInputs() : listPartitionInputs(config);
+        DataDirectory.startOperatorHistory(disk, sizes, recoveryNumber, wallClockNs, concatenateFrames(inputs));
+    }
+
+    /**
+     * Returns the inputs for a halted partition that resumes trading at once. Its first primary journals a recovery
+     * that cancels the open orders, after the start of the day, which an empty journal lacks.
+     */
+    public DirectBuffer encodeRecoveryInputs(Supplier<ClusterConfig> config) {
+        return concatenateFrames(
+                keepsOpenOrders ? List.of(encodeRecovery(config.get()), encodeAudit()) : List.of(encodeAudit()));
+    }
+
+    private static DirectBuffer concatenateFrames(List<DirectBuffer> inputs) {
         ByteBuffer frames = ByteBuffer.allocate(
                 inputs.stream().mapToInt(DirectBuffer::capacity).sum());
         inputs.forEach(input -> input.getBytes(0, frames, input.capacity()));
-        DataDirectory.startOperatorHistory(disk, sizes, recoveryNumber, wallClockNs, new UnsafeBuffer(frames));
+        return new UnsafeBuffer(frames);
     }
 
     private List<DirectBuffer> listShardInputs() {
@@ -71,9 +85,14 @@ public record OperatorFork(
     }
 
     private List<DirectBuffer> listPartitionInputs(ClusterConfig config) {
-        return List.of(
-                ControlInputs.encodeHalt(Symbols.ALL, true),
-                ControlInputs.encodeRecovery(config.getFirstRecoveryNumber() + recoveryNumber, keepsOpenOrders),
-                ControlInputs.encodeAudit(commandId, operatorName, commandText));
+        return List.of(ControlInputs.encodeHalt(Symbols.ALL, true), encodeRecovery(config), encodeAudit());
+    }
+
+    private DirectBuffer encodeRecovery(ClusterConfig config) {
+        return ControlInputs.encodeRecovery(config.getFirstRecoveryNumber() + recoveryNumber, keepsOpenOrders);
+    }
+
+    private DirectBuffer encodeAudit() {
+        return ControlInputs.encodeAudit(commandId, operatorName, commandText);
     }
 }
