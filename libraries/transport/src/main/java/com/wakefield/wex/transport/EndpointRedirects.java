@@ -27,7 +27,7 @@ public final class EndpointRedirects {
         currentEndpoints.put(oldEndpoint, newEndpoint);
     }
 
-    Endpoint resolveEndpoint(Endpoint endpoint) {
+    public Endpoint resolveEndpoint(Endpoint endpoint) {
         return currentEndpoints.getOrDefault(endpoint, endpoint);
     }
 

@@ -1,8 +1,9 @@
 package com.wakefield.wex.transport;
 
+import com.wakefield.wex.transport.datagram.DatagramSocket;
 import java.util.function.Consumer;
 
-/** Non-blocking TCP for one thread. Every callback runs inside {@link #poll}. */
+/** Non-blocking TCP and UDP for one thread. Every callback runs inside {@link #poll}. */
 public interface Network {
     /** A {@link #poll} that reports this many sockets may have left out others. It is the JDK's limit for epoll. */
     int MAX_READY_COUNT = 1024;
@@ -29,6 +30,20 @@ public interface Network {
 
     /** Starts to connect. If that fails, the socket becomes readable and {@link Socket#read} throws the cause. */
     Socket connect(Endpoint endpoint);
+
+    /**
+     * Opens a server's UDP socket.
+     *
+     * @throws java.io.UncheckedIOException if {@code endpoint} cannot be bound
+     */
+    DatagramSocket bindDatagramSocket(Endpoint endpoint);
+
+    /**
+     * Opens a UDP socket that exchanges datagrams only with {@code endpoint}, whose host {@link #connect} has reached.
+     *
+     * @throws java.io.UncheckedIOException if no socket can be opened, or the host's address is unknown
+     */
+    DatagramSocket connectDatagramSocket(Endpoint endpoint);
 
     /**
      * Reserves the descriptor of an outgoing socket that serves one client, and returns false if there is none. Such

@@ -6,11 +6,17 @@ import java.util.random.RandomGenerator;
 public final class SimulatedLink {
     private static final long DEFAULT_LATENCY_NS = 100_000;
 
+    /** Longer than a subscriber's usual interval, so that its next datagram can overtake a delayed one. */
+    private static final long MAX_REORDERING_DELAY_NS = 150_000_000;
+
     private boolean blocked;
     private boolean refusing;
     private long latencyNs = DEFAULT_LATENCY_NS;
     private long fixedDelayNs;
     private double lossProbability;
+    private boolean blocksDatagrams;
+    private double duplicationProbability;
+    private double reorderingProbability;
 
     SimulatedLink() {}
 
@@ -39,6 +45,21 @@ public final class SimulatedLink {
         this.lossProbability = lossProbability;
     }
 
+    /** Sets whether every datagram is lost, as behind a firewall that passes only TCP. */
+    public void setDatagramsBlocked(boolean blocked) {
+        blocksDatagrams = blocked;
+    }
+
+    /** Sets the share of datagrams that arrive twice. */
+    public void setDuplicationProbability(double probability) {
+        duplicationProbability = probability;
+    }
+
+    /** Sets the share of datagrams that take up to 150 ms longer. */
+    public void setReorderingProbability(double probability) {
+        reorderingProbability = probability;
+    }
+
     /** Removes every fault. */
     public void reset() {
         blocked = false;
@@ -46,6 +67,9 @@ public final class SimulatedLink {
         latencyNs = DEFAULT_LATENCY_NS;
         fixedDelayNs = 0;
         lossProbability = 0;
+        blocksDatagrams = false;
+        duplicationProbability = 0;
+        reorderingProbability = 0;
     }
 
     boolean isRefusing() {
@@ -57,6 +81,22 @@ public final class SimulatedLink {
     }
 
     boolean drawLoss(RandomGenerator random) {
-        return blocked || (lossProbability > 0 && random.nextDouble() < lossProbability);
+        return blocked || drawEvent(random, lossProbability);
+    }
+
+    int drawDatagramCopyCount(RandomGenerator random) {
+        if (blocksDatagrams || refusing || drawLoss(random)) {
+            return 0;
+        }
+        return drawEvent(random, duplicationProbability) ? 2 : 1;
+    }
+
+    long drawDatagramLatencyNs(RandomGenerator random) {
+        return drawLatencyNs(random)
+                + (drawEvent(random, reorderingProbability) ? random.nextLong(MAX_REORDERING_DELAY_NS) : 0);
+    }
+
+    private static boolean drawEvent(RandomGenerator random, double probability) {
+        return probability > 0 && random.nextDouble() < probability;
     }
 }

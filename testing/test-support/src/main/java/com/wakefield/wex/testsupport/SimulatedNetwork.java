@@ -15,10 +15,18 @@ public final class SimulatedNetwork {
 
     private final Map<List<String>, SimulatedLink> links = new LinkedHashMap<>();
     private final Map<Endpoint, SimulatedListener> listeners = new HashMap<>();
+    private final Map<Endpoint, SimulatedDatagramSocket> datagramSockets = new HashMap<>();
 
+    private DatagramObserver datagramObserver = (source, target, bytes) -> {};
     private int socketBufferBytes = 256 * 1024;
     private int maxReadBytes = Integer.MAX_VALUE;
     private int nextEphemeralPort = FIRST_EPHEMERAL_PORT;
+
+    /** Sees each datagram as it is sent, whether or not it arrives. */
+    @FunctionalInterface
+    public interface DatagramObserver {
+        void onDatagram(Endpoint source, Endpoint target, byte[] bytes);
+    }
 
     /** Returns the one-way link that carries what {@code sourceHost} sends to {@code targetHost}. */
     public SimulatedLink getLink(String sourceHost, String targetHost) {
@@ -46,6 +54,18 @@ public final class SimulatedNetwork {
         maxReadBytes = byteCount;
     }
 
+    public void setDatagramObserver(DatagramObserver observer) {
+        datagramObserver = observer;
+    }
+
+    /** Puts a datagram into the receive buffer of the socket at {@code target}, if there is one. */
+    public void deliverDatagram(Endpoint source, Endpoint target, byte[] bytes) {
+        SimulatedDatagramSocket socket = datagramSockets.get(target);
+        if (socket != null) {
+            socket.onDatagram(source, bytes);
+        }
+    }
+
     public int getSocketBufferBytes() {
         return socketBufferBytes;
     }
@@ -55,11 +75,15 @@ public final class SimulatedNetwork {
     }
 
     Endpoint bind(String hostName, int port, SimulatedListener listener) {
-        Endpoint endpoint = new Endpoint(hostName, port == 0 ? nextEphemeralPort++ : port);
-        if (listeners.putIfAbsent(endpoint, listener) != null) {
-            throw new UncheckedIOException("cannot listen on " + endpoint, new BindException("Address already in use"));
-        }
-        return endpoint;
+        return bindPort(hostName, port, listeners, listener);
+    }
+
+    Endpoint bind(String hostName, int port, SimulatedDatagramSocket socket) {
+        return bindPort(hostName, port, datagramSockets, socket);
+    }
+
+    void unbind(Endpoint endpoint, SimulatedDatagramSocket socket) {
+        datagramSockets.remove(endpoint, socket);
     }
 
     void unbind(SimulatedListener listener) {
@@ -69,5 +93,17 @@ public final class SimulatedNetwork {
     @Nullable
     SimulatedListener findListener(Endpoint endpoint) {
         return listeners.get(endpoint);
+    }
+
+    void onDatagramSent(Endpoint source, Endpoint target, byte[] bytes) {
+        datagramObserver.onDatagram(source, target, bytes);
+    }
+
+    private <T> Endpoint bindPort(String hostName, int port, Map<Endpoint, T> boundSockets, T socket) {
+        Endpoint endpoint = new Endpoint(hostName, port == 0 ? nextEphemeralPort++ : port);
+        if (boundSockets.putIfAbsent(endpoint, socket) != null) {
+            throw new UncheckedIOException("cannot listen on " + endpoint, new BindException("Address already in use"));
+        }
+        return endpoint;
     }
 }

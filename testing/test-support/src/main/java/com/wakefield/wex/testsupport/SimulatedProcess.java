@@ -114,6 +114,7 @@ public final class SimulatedProcess {
     /** Frees the process's ports without its knowledge, as if its address had moved to another machine. */
     public void closeListeners() {
         platform.getNetwork().getChannels(SimulatedListener.class).forEach(SimulatedListener::close);
+        platform.getNetwork().getChannels(SimulatedDatagramSocket.class).forEach(SimulatedDatagramSocket::close);
     }
 
     /** Resets each connection with {@code probability}. The data in flight on it is lost in both directions. */

@@ -3,6 +3,7 @@ package com.wakefield.wex.testsupport;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.Network;
 import com.wakefield.wex.transport.Socket;
+import com.wakefield.wex.transport.datagram.DatagramSocket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -31,6 +32,16 @@ final class SimulatedSelector implements Network {
         SimulatedSocket socket = createSocket(simulation.getHost(endpoint.host()));
         socket.connect(endpoint);
         return socket;
+    }
+
+    @Override
+    public DatagramSocket bindDatagramSocket(Endpoint endpoint) {
+        return addDatagramSocket(new SimulatedDatagramSocket(simulation, this, endpoint.port(), null));
+    }
+
+    @Override
+    public DatagramSocket connectDatagramSocket(Endpoint endpoint) {
+        return addDatagramSocket(new SimulatedDatagramSocket(simulation, this, 0, endpoint));
     }
 
     @Override
@@ -76,5 +87,10 @@ final class SimulatedSelector implements Network {
 
     <T extends SimulatedChannel> List<T> getChannels(Class<T> type) {
         return channels.stream().filter(type::isInstance).map(type::cast).toList();
+    }
+
+    private DatagramSocket addDatagramSocket(SimulatedDatagramSocket socket) {
+        channels.add(socket);
+        return socket;
     }
 }

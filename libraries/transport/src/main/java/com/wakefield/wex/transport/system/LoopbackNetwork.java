@@ -3,6 +3,8 @@ package com.wakefield.wex.transport.system;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.Network;
 import com.wakefield.wex.transport.Socket;
+import com.wakefield.wex.transport.datagram.DatagramSocket;
+import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -30,6 +32,21 @@ public final class LoopbackNetwork implements Network {
     @Override
     public Socket connect(Endpoint endpoint) {
         return network.connect(boundEndpoints.getOrDefault(endpoint, UNBOUND));
+    }
+
+    /** Takes the port number of the TCP listener at {@code endpoint}, or any port if that one is in use for UDP. */
+    @Override
+    public DatagramSocket bindDatagramSocket(Endpoint endpoint) {
+        try {
+            return network.bindDatagramSocket(boundEndpoints.getOrDefault(endpoint, UNBOUND));
+        } catch (UncheckedIOException e) {
+            return network.bindDatagramSocket(UNBOUND);
+        }
+    }
+
+    @Override
+    public DatagramSocket connectDatagramSocket(Endpoint endpoint) {
+        return network.connectDatagramSocket(boundEndpoints.getOrDefault(endpoint, UNBOUND));
     }
 
     @Override

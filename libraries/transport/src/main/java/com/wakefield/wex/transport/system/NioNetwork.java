@@ -4,9 +4,11 @@ import com.wakefield.wex.transport.DescriptorBudget;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.Network;
 import com.wakefield.wex.transport.Socket;
+import com.wakefield.wex.transport.datagram.DatagramSocket;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
@@ -20,7 +22,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import org.agrona.CloseHelper;
 
-/** TCP through a {@link Selector}. */
+/** TCP and UDP through a {@link Selector}. */
 final class NioNetwork implements Network {
     private static final long NANOS_PER_MILLI = 1_000_000;
     /** Linux ends a thread's sleep this much late by default, so a shorter wait polls instead. */
@@ -83,6 +85,16 @@ final class NioNetwork implements Network {
     }
 
     @Override
+    public DatagramSocket bindDatagramSocket(Endpoint endpoint) {
+        return openDatagramSocket(endpoint, true);
+    }
+
+    @Override
+    public DatagramSocket connectDatagramSocket(Endpoint endpoint) {
+        return openDatagramSocket(endpoint, false);
+    }
+
+    @Override
     public boolean tryReserveDescriptor() {
         return outgoingDescriptors.tryAcquire();
     }
@@ -136,6 +148,21 @@ final class NioNetwork implements Network {
             CloseHelper.quietClose(selector);
             listeners.forEach(NioListener::releaseDescriptors);
             outgoingDescriptors.releaseAll();
+        }
+    }
+
+    private DatagramSocket openDatagramSocket(Endpoint endpoint, boolean isServer) {
+        String errorPrefix = "cannot " + (isServer ? "listen on" : "connect to") + " UDP " + endpoint + ": ";
+        try {
+            CompletableFuture<InetAddress> lookup = resolver.resolveHost(endpoint.host());
+            if (!isServer && !lookup.isDone()) {
+                throw new IOException("the host's address is not known yet");
+            }
+            return new NioDatagramSocket(selector, new InetSocketAddress(lookup.join(), endpoint.port()), isServer);
+        } catch (CompletionException e) {
+            throw new UncheckedIOException(errorPrefix + "unknown host", new IOException(e));
+        } catch (IOException e) {
+            throw new UncheckedIOException(errorPrefix + e.getMessage(), e);
         }
     }
 

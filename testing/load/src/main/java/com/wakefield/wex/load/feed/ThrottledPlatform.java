@@ -8,6 +8,7 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Network;
 import com.wakefield.wex.transport.Platform;
 import com.wakefield.wex.transport.Socket;
+import com.wakefield.wex.transport.datagram.DatagramSocket;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
@@ -52,6 +53,17 @@ final class ThrottledPlatform implements Platform, Network {
     @Override
     public Listener listen(Endpoint endpoint, Consumer<Socket> acceptor) {
         return system.getNetwork().listen(endpoint, acceptor);
+    }
+
+    @Override
+    public DatagramSocket bindDatagramSocket(Endpoint endpoint) {
+        return system.getNetwork().bindDatagramSocket(endpoint);
+    }
+
+    @Override
+    public DatagramSocket connectDatagramSocket(Endpoint endpoint) {
+        DatagramSocket socket = system.getNetwork().connectDatagramSocket(endpoint);
+        return readBytesPerSecond == 0 ? socket : new ThrottledDatagramSocket(loop, socket, readBytesPerSecond);
     }
 
     @Override

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** A socket that is read slowly, so that its backlog stays in the kernel like a real slow reader's. */
 final class ThrottledSocket implements Socket {
     // A rate-limited socket is read on a timer, which takes a third of the system calls of toggling its interest.
-    private static final int READS_PER_SECOND = 10;
+    static final int READS_PER_SECOND = 10;
 
     private final Socket socket;
     private final int bytesPerRead;
