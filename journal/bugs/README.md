@@ -346,7 +346,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [416](416-catch-up-after-paused-relays.md) | open | A slow subscriber misses the second after a pause of all relays |
 | [417](417-fix-busy-after-lost-start-records.md) | fixed | A FIX shard without start records answers busy to an order that took effect |
 | [418](418-fix-orders-wait-past-two-syncs.md) | fixed | FIX orders miss a deadline that covers two syncs |
-| [420](420-restore-reuses-an-exec-id.md) | open | After a restore of copied files, FIX gets no notice of void fills, and ExecIDs repeat |
+| [420](420-restore-reuses-an-exec-id.md) | fixed | After a restore of copied files, FIX gets no notice of void fills, and ExecIDs repeat |
 | [421](421-itch-session-spans-two-histories.md) | fixed | After a restore of copied files, one ITCH session spans two histories |
 | [422](422-relay-keeps-a-void-book.md) | fixed | A relay that outlives a restore of copied files keeps a void book |
 | [423](423-restore-repeats-an-itch-session-name.md) | fixed | One restore in 26 repeats the ITCH session name |

@@ -190,13 +190,13 @@
   <sbe:message name="FixOrderMessage" id="211" description="A sent execution report, cancel reject or mass cancel report.">
     <field name="transactNs" id="1" type="int64"/>
     <field name="execSequence" id="2" type="int64" description="The reportSequence of an event, or the session's count."/>
-    <field name="symbolSequence" id="3" type="int64" description="0 unless the message reports an event."/>
+    <field name="symbolSequence" id="3" type="int64" description="0 unless the message reports an event. In a resolved trade cancel, the fill's transactNs."/>
     <field name="matchId" id="4" type="int64" description="In a refusal, the tag that caused it, or 0."/>
     <field name="lastQuantity" id="5" type="int32" description="Shares traded, or orders of a mass cancel."/>
     <field name="lastPrice" id="6" type="int32"/>
     <field name="order" id="7" type="FixOrder"/>
     <field name="origClOrdId" id="8" type="ClOrdId" description="OrdStatusReqID in a status report."/>
-    <field name="partition" id="9" type="uint16"/>
+    <field name="partition" id="9" type="uint16" description="With a flag; see ExecIds.java."/>
     <field name="queuedUs" id="10" type="uint16"/>
     <field name="msgType" id="11" type="char"/>
     <field name="subtype" id="12" type="char" description="ExecType, CxlRejResponseTo or MassCancelRequestType."/>

@@ -15,7 +15,6 @@ import com.wakefield.wex.protocol.codec.TimeInForce;
 import com.wakefield.wex.replication.JournalSummary;
 import com.wakefield.wex.replication.LastRecovery;
 import com.wakefield.wex.replication.RecoveryEvidence;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.ArrayList;
@@ -121,7 +120,6 @@ class PartitionRollbackTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 420, message = "ExecIDs after the restore")
     void shouldNotReuseAnExecIdAfterTheShardIsRestoredWithItsPartition() {
         try (TestExchange exchange = new TestExchange()) {
             TestInitiator seller = exchange.logOn("fix-2");
@@ -139,7 +137,6 @@ class PartitionRollbackTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 420, message = "a News or a trade cancel")
     void shouldAnnounceAVoidFillAfterTheShardIsRestoredWithItsPartition() {
         try (TestExchange exchange = new TestExchange()) {
             TestInitiator seller = exchange.logOn("fix-2");
@@ -152,23 +149,73 @@ class PartitionRollbackTest {
         }
     }
 
+    @Test
+    void shouldRepeatAnUnconfirmedNewsForAnEngineThatHasHigherSequenceNumbers() {
+        try (TestExchange exchange = new TestExchange()) {
+            TestInitiator member = exchange.logOn("fix-1");
+            member.enterOrder("11=A");
+            exchange.runForMs(1_000);
+            List<SimulatedDisk.Image> images = createImages(exchange);
+            member.send("35=F|11=X|41=A|55=ACME|54=1");
+            member.expectMessage("150=4");
+            restoreImages(exchange, images);
+
+            for (int attempt = 0; attempt < 2; attempt++) {
+                member.readMessagesFor(100);
+                member.reconnect();
+                member.sendLogon("");
+                member.expectMessage("35=A");
+            }
+
+            assertThat(member.readMessagesFor(100))
+                    .map(message -> message.get(FIX44Tags.Text))
+                    .anyMatch(text -> text != null && text.matches(".* after ExecID \\d+-0-1 .* sent again"));
+        }
+    }
+
+    @Test
+    void shouldNotReuseTheExecIdOfALostReject() {
+        try (TestExchange exchange = new TestExchange()) {
+            TestInitiator member = exchange.logOn("fix-1");
+            exchange.runForMs(1_000);
+            List<SimulatedDisk.Image> images = createImages(exchange);
+            member.sendOrder("11=A|55=NONE");
+            String lostExecId = member.expectMessage("150=8").get(FIX44Tags.ExecID);
+            restoreImages(exchange, images);
+            member.logOnWithReset();
+            member.readMessagesFor(1_000);
+
+            member.sendOrder("11=B|55=NONE");
+
+            assertThat(member.expectMessage("150=8").get(FIX44Tags.ExecID)).isNotEqualTo(lostExecId);
+        }
+    }
+
     /** Restores all disks to before a fill of {@code seller}, logs it on with a reset, and returns that ExecID. */
     private static String loseFillInRestore(TestExchange exchange, TestInitiator seller) {
-        List<NodeConfig> nodes = exchange.getConfig().nodes();
         exchange.logOn("fix-1").enterOrder("11=bid");
         exchange.runForMs(1_000);
-        List<SimulatedDisk.Image> images =
-                nodes.stream().map(node -> exchange.getDisk(node).createImage()).toList();
+        List<SimulatedDisk.Image> images = createImages(exchange);
         seller.enterOrder("11=void|54=2|38=30");
         String voidExecId = seller.expectMessage("150=F|32=30").get(FIX44Tags.ExecID);
+        restoreImages(exchange, images);
+        seller.logOnWithReset();
+        return voidExecId;
+    }
 
+    private static List<SimulatedDisk.Image> createImages(TestExchange exchange) {
+        return exchange.getConfig().nodes().stream()
+                .map(node -> exchange.getDisk(node).createImage())
+                .toList();
+    }
+
+    private static void restoreImages(TestExchange exchange, List<SimulatedDisk.Image> images) {
+        List<NodeConfig> nodes = exchange.getConfig().nodes();
         exchange.getProcesses(nodes).forEach(SimulatedProcess::crash);
         nodes.forEach(node -> exchange.getDisk(node).restoreImage(images.get(nodes.indexOf(node))));
         nodes.forEach(exchange::startNode);
         exchange.waitUntilReady();
         exchange.runForMs(3_000);
-        seller.logOnWithReset();
-        return voidExecId;
     }
 
     private static JournalSummary readJournal(TestExchange exchange, NodeConfig replica) {

@@ -1,6 +1,7 @@
 package com.wakefield.wex.fix;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.client.TradingSession;
@@ -312,6 +313,7 @@ class RestartedShardTest extends RestartedShardTestBase {
         member.expectSilence();
         exchange.getConfig().getReplicas(1).forEach(exchange::startNode);
 
+        assertThat(member.expectMessage("35=B").get(FIX44Tags.Text)).startsWith("partition 1 has restarted");
         member.expectMessage("150=0");
         member.expectMessage("150=4|11=cancel");
         member.enterOrder("11=A");

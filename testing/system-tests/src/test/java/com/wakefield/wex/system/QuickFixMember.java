@@ -165,8 +165,7 @@ final class QuickFixMember extends ApplicationAdapter implements AutoCloseable {
     /** Returns field {@code tag} of each execution report of {@code execType}, in the order of delivery. */
     List<String> listValues(char execType, int tag) {
         return reports.stream()
-                .filter(report ->
-                        report.getOptionalString(ExecType.FIELD).orElseThrow().charAt(0) == execType)
+                .filter(report -> hasValue(report, ExecType.FIELD, String.valueOf(execType)))
                 .map(report -> report.getOptionalString(tag).orElseThrow())
                 .toList();
     }

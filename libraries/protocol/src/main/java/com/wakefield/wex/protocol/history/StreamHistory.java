@@ -23,8 +23,11 @@ public record StreamHistory(List<Segment> segments) {
     /** That of a position which is only a number. */
     public static final StreamHistory UNKNOWN = new StreamHistory(List.of());
 
-    /** Every stream starts so. The segment holds any reports of a release without histories. */
+    /** Every stream starts so. The segment has no reports. */
     public static final StreamHistory START = new StreamHistory(List.of(new Segment(History.NO_ID, 0, 0)));
+
+    /** The start of a stream whose journal has entries of a release without histories, and so of their reports. */
+    public static final StreamHistory UPGRADED_START = START.add(new Segment(History.NO_ID, 1, 0));
 
     /** A member holds only the newest. After a fork before all of those, it gets the whole stream again. */
     public static final int MAX_ENCODED_COUNT = 64;
@@ -92,6 +95,15 @@ public record StreamHistory(List<Segment> segments) {
     public boolean startsRecovery(int index) {
         return Recoveries.getRecoveryNumber(segments.get(index).epoch())
                 > Recoveries.getRecoveryNumber(segments.get(index - 1).epoch());
+    }
+
+    /** Returns the segments that start a history, apart from the day's first and those of an operator's recovery. */
+    public List<Segment> listRestarts() {
+        return IntStream.range(1, size())
+                .filter(index -> startsHistory(index) && !startsRecovery(index))
+                .filter(index -> !segments.get(index - 1).equals(START.getLast()))
+                .mapToObj(segments::get)
+                .toList();
     }
 
     /** Returns whether a history has started after {@code epoch}. */

@@ -95,10 +95,10 @@ final class OrderMessageFormatter {
     private void addExecutionReport(FixOrderMessageDecoder stored, FixOrderDecoder order) {
         char execType = (char) stored.subtype();
         boolean isTradeCancel = execType == ExecTypeValues.TradeCancel;
-        addExecId(FIX44Tags.ExecID, stored, order);
+        ExecIds.addField(writer, FIX44Tags.ExecID, stored);
         if (isTradeCancel) {
             writer.appendString("-H");
-            addExecId(FIX44Tags.ExecRefID, stored, order);
+            ExecIds.addField(writer, FIX44Tags.ExecRefID, stored);
         }
         writer.addChar(FIX44Tags.ExecType, execType);
         addOrder(order);
@@ -174,20 +174,6 @@ final class OrderMessageFormatter {
         if (order.side() != 0) {
             writer.addChar(FIX44Tags.Side, (char) order.side());
         }
-    }
-
-    private void addExecId(int tag, FixOrderMessageDecoder stored, FixOrderDecoder order) {
-        if (stored.subtype() == ExecTypeValues.OrderStatus) {
-            writer.addInteger(tag, 0);
-            return;
-        }
-        writer.addInteger(tag, order.session()).appendChar('-');
-        if (stored.symbolSequence() == 0) {
-            writer.appendChar('G');
-        } else {
-            writer.appendInteger(stored.partition());
-        }
-        writer.appendChar('-').appendInteger(stored.execSequence());
     }
 
     private void addIdentifier(int tag, DirectBuffer buffer, int offset) {

@@ -109,6 +109,7 @@ public final class FixState implements StateMachine {
     private FixFormat format = FixFormat.CURRENT;
     private int pendingRequestCount;
     private long dayStartNs;
+    private long restartNs;
     private long hashSeed;
     private long stateHash;
     private boolean followsLostJournal;
@@ -170,6 +171,7 @@ public final class FixState implements StateMachine {
         output.writeLong(hashSeed);
         output.writeLong(stateHash);
         output.writeBoolean(followsLostJournal);
+        output.writeLong(restartNs);
         arena.writeTo(output);
         output.writeInt(sessions.size());
         for (SessionState session : sessions) {
@@ -193,6 +195,7 @@ public final class FixState implements StateMachine {
             return;
         }
         followsLostJournal = input.readBoolean();
+        restartNs = input.readLong();
         arena.readFrom(input);
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             SessionState session =
@@ -242,7 +245,7 @@ public final class FixState implements StateMachine {
                         input.decode(reportInput).session(),
                         wrapPayload(input, reportInput).decode(report));
             case FixSegmentsInputDecoder.TEMPLATE_ID -> onSegments(input);
-            case HistoryInputDecoder.TEMPLATE_ID -> {}
+            case HistoryInputDecoder.TEMPLATE_ID -> onHistory(timestampNs);
             case FixAliasInputDecoder.TEMPLATE_ID -> {
                 FixAliasInputDecoder alias = input.decode(new FixAliasInputDecoder());
                 SessionState session = selectSession(alias.session());
@@ -310,9 +313,18 @@ public final class FixState implements StateMachine {
         }
     }
 
+    private void onHistory(long timestampNs) {
+        if (day.tradingDay != 0) {
+            restartNs = timestampNs;
+            sessions.forEach(session -> session.skipOwnExecIds(timestampNs));
+        }
+    }
+
     private void onSegments(Frame input) {
         FixSegmentsInputDecoder segments = input.decode(new FixSegmentsInputDecoder());
-        selectSession(segments.session()).onSegments(wrapPayload(input, segments));
+        SessionState session = selectSession(segments.session());
+        Frame payload = wrapPayload(input, segments);
+        session.restarts.onSegments(outbox, session, payload, session.replaceAnnouncedHistory(payload), restartNs);
     }
 
     private Frame wrapPayload(Frame input, MessageDecoderFlyweight decoder) {
@@ -327,6 +339,7 @@ public final class FixState implements StateMachine {
         if (requireNonNull(findSession(receiver)).awaitsLogin) {
             return;
         }
+        reports.setFollowsRestart(requireNonNull(findSession(receiver)).restarts.followsRestart(payload));
         SessionState source = payload.session() == receiver ? null : findSession(payload.session());
         // The source is behind only if it was created after the drop copy had begun to read it.
         if (source == null
@@ -390,6 +403,9 @@ public final class FixState implements StateMachine {
             listener.onLogonReply(session, store.getNextSeqNum());
         }
         outbox.send(session, payloadFrame);
+        if (message.msgType() == FIX44MsgTypes.Logon) {
+            session.restarts.onLogon(outbox, session, Booleans.decode(message.resetSeqNum()));
+        }
     }
 
     private void onLink(FixLinkInputDecoder input) {

@@ -83,15 +83,19 @@ final class Outbox {
 
     /** Returns the message's index in the session's store. */
     long sendOrderMessage(SessionState session) {
-        // A session can get reports before its first Logon. They start at MsgSeqNum 2, as after a Logon.
-        if (session.getMessageStore().getNextSeqNum() == 1) {
-            send(session, SessionMessages.createMessage(FIX44MsgTypes.Heartbeat, ""));
-        }
+        reserveLogonSeqNum(session);
         buffer.putBytes(message.limit() + orderAttributesLength, exchangeAttributes, 0, exchangeAttributesLength);
         Frame.encode(message, buffer, 0, orderAttributesLength + exchangeAttributesLength);
         long index = sendReport(session, frame.wrap(buffer, 0), isFill);
         session.routes.assignRoute(index, routeNumber);
         return index;
+    }
+
+    /** A session can get reports before its first Logon. They start at MsgSeqNum 2, as after a Logon. */
+    void reserveLogonSeqNum(SessionState session) {
+        if (session.getMessageStore().getNextSeqNum() == 1) {
+            send(session, SessionMessages.createMessage(FIX44MsgTypes.Heartbeat, ""));
+        }
     }
 
     /** Sends {@code dropCopy} a message of the session of {@code report}; see FixCopiedMessage. */

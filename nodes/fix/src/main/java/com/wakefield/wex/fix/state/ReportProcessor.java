@@ -6,6 +6,7 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.wakefield.wex.fix.message.AttributeFields;
+import com.wakefield.wex.fix.message.ExecIds;
 import com.wakefield.wex.fix.message.FixReason;
 import com.wakefield.wex.fix.message.SessionMessages;
 import com.wakefield.wex.protocol.Requests;
@@ -30,12 +31,18 @@ final class ReportProcessor {
     private final RequestProcessor requests;
     private final TradeCancelProcessor tradeCancels;
     private final AttributeDecoder attributes = new AttributeDecoder();
+    private boolean followsRestart;
 
     ReportProcessor(FixState state, Outbox outbox, RequestProcessor requests) {
         this.state = state;
         this.outbox = outbox;
         this.requests = requests;
         this.tradeCancels = new TradeCancelProcessor(state, outbox);
+    }
+
+    /** States whether the next report follows a restart of its partition, as the login that delivers it was told. */
+    void setFollowsRestart(boolean followsRestart) {
+        this.followsRestart = followsRestart;
     }
 
     void onReport(SessionState session, ReportDecoder report) {
@@ -152,7 +159,7 @@ final class ReportProcessor {
                         FIX44MsgTypes.ExecutionReport, applyEvent(order, report))
                 .transactNs(report.timestampNs())
                 .execSequence(report.reportSequence())
-                .partition(report.partition())
+                .partition(ExecIds.encodePartition(report.partition(), followsRestart))
                 .symbolSequence(report.symbolSequence())
                 .matchId(report.matchId())
                 .lastQuantity(report.quantity())
@@ -227,7 +234,7 @@ final class ReportProcessor {
     }
 
     private static String formatExecId(ReportDecoder notice, long reportSequence) {
-        return notice.session() + "-" + notice.partition() + "-" + reportSequence;
+        return ExecIds.formatPrefix(notice.session(), notice.partition(), reportSequence);
     }
 
     /** Void reports may have closed orders that the drop copy no longer holds, so it reads the surviving ones again. */

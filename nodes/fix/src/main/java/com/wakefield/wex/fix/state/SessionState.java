@@ -35,6 +35,7 @@ public final class SessionState {
     final FillLog fills;
     final Routes routes;
     final SideCancels sideCancels;
+    final PartitionRestarts restarts = new PartitionRestarts();
     final UnsentCancels unsentCancels = new UnsentCancels();
     final DeferredInputs deferredInputs = new DeferredInputs();
     final List<SessionState> dropCopies = new ArrayList<>();
@@ -189,10 +190,13 @@ public final class SessionState {
         return streamPositions.get(report.session(), report.partition());
     }
 
-    void onSegments(Frame segments) {
+    /** Returns the history that {@code segments} replaces. */
+    StreamHistory replaceAnnouncedHistory(Frame segments) {
         StreamSegmentsDecoder stream = segments.decode(new StreamSegmentsDecoder());
+        StreamHistory previous = announcedHistories.getHistory(stream.session(), stream.partition());
         announcedHistories.set(stream.session(), stream.partition(), 0);
         announcedHistories.setHistory(segments);
+        return previous;
     }
 
     /** Call this after applying {@code report}, which the login of {@code receiver} has delivered. */
@@ -219,10 +223,15 @@ public final class SessionState {
         long timeUs = NANOSECONDS.toMicros(timestampNs);
         nextInboundSeqNum = RESET_REQUIRED;
         pendingRequests.skipSequencesThrough(timeUs);
-        ownExecIdCount = Math.max(ownExecIdCount, timeUs);
+        skipOwnExecIds(timestampNs);
         hasLostHistory = true;
         hasReplayedDay = false;
         replayedPartitions.clear();
+    }
+
+    /** Skips the ExecIDs of rejects that lost entries can have used until {@code timestampNs}. */
+    void skipOwnExecIds(long timestampNs) {
+        ownExecIdCount = Math.max(ownExecIdCount, NANOSECONDS.toMicros(timestampNs));
     }
 
     Identity getIdentity() {
@@ -298,6 +307,7 @@ public final class SessionState {
         events.writeTo(output);
         fills.writeTo(output);
         routes.writeTo(output);
+        restarts.writeTo(output);
         sideCancels.writeTo(output);
         unsentCancels.writeTo(output);
         deferredInputs.writeTo(output);
@@ -340,6 +350,7 @@ public final class SessionState {
         events.readFrom(input);
         fills.readFrom(input);
         routes.readFrom(input);
+        restarts.readFrom(input);
         sideCancels.readFrom(input);
         unsentCancels.readFrom(input);
         deferredInputs.readFrom(input);
@@ -348,7 +359,7 @@ public final class SessionState {
         }
     }
 
-    private static void writePositions(StreamPositions source, DataOutput output) throws IOException {
+    static void writePositions(StreamPositions source, DataOutput output) throws IOException {
         List<StreamPosition> positions = source.toList();
         output.writeInt(positions.size());
         for (StreamPosition position : positions) {
@@ -359,7 +370,7 @@ public final class SessionState {
         }
     }
 
-    private static void readPositions(DataInput input, StreamPositions destination) throws IOException {
+    static void readPositions(DataInput input, StreamPositions destination) throws IOException {
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             int session = input.readInt();
             int partition = input.readInt();

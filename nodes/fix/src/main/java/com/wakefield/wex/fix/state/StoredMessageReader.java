@@ -2,6 +2,7 @@ package com.wakefield.wex.fix.state;
 
 import static java.util.Objects.requireNonNull;
 
+import com.wakefield.wex.fix.message.ExecIds;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.FixCopiedMessageDecoder;
 import com.wakefield.wex.protocol.codec.FixOrderMessageDecoder;
@@ -89,7 +90,7 @@ public final class StoredMessageReader {
     private boolean isCopiedEvent(Frame message) {
         return message.getType() == FixOrderMessageDecoder.TEMPLATE_ID
                 && message.decode(event).execSequence() == copy.reportSequence()
-                && event.partition() == copy.partition()
+                && ExecIds.getPartition(event) == copy.partition()
                 && event.symbolSequence() != 0;
     }
 }

@@ -20,12 +20,14 @@ final class TradeCancelResolver {
     /** Points {@code message}, a trade cancel in its slot, at a new slot with the resulting FixOrderMessage. */
     static void resolveMessage(Frame message, Frame fill) {
         FixTradeCancelMessageDecoder cancel = message.decode(new FixTradeCancelMessageDecoder());
+        FixOrderMessageDecoder trade = fill.decode(new FixOrderMessageDecoder());
         UnsafeBuffer slot = new UnsafeBuffer(new byte[MessageStore.FRAME_OFFSET + fill.getLength()]);
         slot.putLong(0, StoredMessageReader.getTimestampNs(message));
         slot.putBytes(MessageStore.FRAME_OFFSET, fill.getBuffer(), fill.getOffset(), fill.getLength());
         FixOrderMessageEncoder result = new FixOrderMessageEncoder()
                 .wrap(slot, MessageStore.FRAME_OFFSET + Frame.HEADER_LENGTH)
                 .subtype((byte) ExecTypeValues.TradeCancel)
+                .symbolSequence(Math.max(1, trade.transactNs()))
                 .transactNs(cancel.transactNs())
                 .reason(cancel.reason())
                 .queuedUs(0);
@@ -34,7 +36,6 @@ final class TradeCancelResolver {
                     result.order().offset(), cancel.buffer(), cancel.order().offset(), FixOrderDecoder.ENCODED_LENGTH);
         } else {
             // The order's later fills have been canceled already.
-            FixOrderMessageDecoder trade = fill.decode(new FixOrderMessageDecoder());
             result.order()
                     .filledQuantity(trade.order().filledQuantity() - trade.lastQuantity())
                     .filledNotional(trade.order().filledNotional() - (long) trade.lastQuantity() * trade.lastPrice())

@@ -36,6 +36,10 @@ public final class UnconfirmedReports {
         return confirmedEnd == getEndPosition();
     }
 
+    boolean isLoggedOn() {
+        return loggedOn;
+    }
+
     void onReport(long messageIndex, boolean needsConfirmation) {
         if (needsConfirmation || !loggedOn) {
             messageIndexes.append(messageIndex);

@@ -112,6 +112,9 @@ public final class StreamHistories {
     public StreamHistory computeHistory(int session, long lastSequence) {
         StreamHistory history = getRecordedHistory(session);
         for (History later : chain.histories()) {
+            if (history.size() == 1 && later.startPosition() > 0) {
+                history = StreamHistory.UPGRADED_START;
+            }
             if (later.epoch() > history.getLast().epoch()) {
                 history = history.add(new Segment(later.id(), later.epoch(), lastSequence));
             }

@@ -147,13 +147,17 @@ final class ReportParser {
         }
     }
 
-    /** An event's ExecID is SESSION-PARTITION-REPORT_SEQUENCE. */
+    /** An event's ExecID is SESSION-PARTITION-REPORT_SEQUENCE, and may have a time suffix. */
     private void parseExecId(CharSequence execId) {
         int sessionEnd = findHyphen(execId, 0);
         int partitionEnd = findHyphen(execId, sessionEnd + 1);
+        int sequenceEnd = partitionEnd + 1;
+        while (sequenceEnd < execId.length() && execId.charAt(sequenceEnd) != '-') {
+            sequenceEnd++;
+        }
         encoder.session(Integer.parseInt(execId, 0, sessionEnd, 10))
                 .partition(Integer.parseInt(execId, sessionEnd + 1, partitionEnd, 10))
-                .reportSequence(Long.parseLong(execId, partitionEnd + 1, execId.length(), 10));
+                .reportSequence(Long.parseLong(execId, partitionEnd + 1, sequenceEnd, 10));
     }
 
     private static int findHyphen(CharSequence execId, int startIndex) {

@@ -1,0 +1,54 @@
+package com.wakefield.wex.fix.message;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
+import com.wakefield.wex.protocol.codec.FixOrderMessageDecoder;
+
+/**
+ * Formats ExecIDs. A partition that has restarted may have been restored from a backup, and then uses report sequences
+ * again. So the ExecID of a later event ends with a <i>time suffix</i> from the event's timestamp.
+ */
+public final class ExecIds {
+    /** A bit of {@code FixOrderMessage.partition}, whose block cannot grow. */
+    private static final int TIME_SUFFIX_FLAG = 0x8000;
+
+    /** 11.5 days, in twelve digits. */
+    private static final long TIME_SUFFIX_PERIOD_US = 1_000_000_000_000L;
+
+    private ExecIds() {}
+
+    /** Returns the value of {@code FixOrderMessage.partition}. */
+    public static int encodePartition(int partition, boolean hasTimeSuffix) {
+        return partition | (hasTimeSuffix ? TIME_SUFFIX_FLAG : 0);
+    }
+
+    public static int getPartition(FixOrderMessageDecoder stored) {
+        return stored.partition() & ~TIME_SUFFIX_FLAG;
+    }
+
+    /** Returns an event's ExecID without any time suffix. */
+    public static String formatPrefix(int session, int partition, long reportSequence) {
+        return session + "-" + partition + "-" + reportSequence;
+    }
+
+    /** For a trade cancel, this adds the ExecID of its fill. */
+    static void addField(MessageWriter writer, int tag, FixOrderMessageDecoder stored) {
+        if (stored.subtype() == ExecTypeValues.OrderStatus) {
+            writer.addInteger(tag, 0);
+            return;
+        }
+        writer.addInteger(tag, stored.order().session()).appendChar('-');
+        if (stored.symbolSequence() == 0) {
+            writer.appendChar('G');
+        } else {
+            writer.appendInteger(getPartition(stored));
+        }
+        writer.appendChar('-').appendInteger(stored.execSequence());
+        if ((stored.partition() & TIME_SUFFIX_FLAG) != 0) {
+            long eventNs =
+                    stored.subtype() == ExecTypeValues.TradeCancel ? stored.symbolSequence() : stored.transactNs();
+            writer.appendChar('-').appendInteger(NANOSECONDS.toMicros(eventNs) % TIME_SUFFIX_PERIOD_US);
+        }
+    }
+}
