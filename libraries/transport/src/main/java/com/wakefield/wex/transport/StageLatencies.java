@@ -15,7 +15,7 @@ public final class StageLatencies {
 
     /** The stages, in the order in which an order passes them. */
     public enum Stage {
-        /** Gateway: from a request's arrival until its answer, unless that is busy. It spans the next five stages. */
+        /** Gateway: from a request's arrival until its answer, unless that is busy. It spans the next six stages. */
         ORDER,
         /** Gateway or FIX gateway: the wait of an input that could not be forwarded at once. */
         QUEUE,
@@ -23,6 +23,8 @@ public final class StageLatencies {
         PARTITION,
         /** Primary: from writing an entry until it is saved. Sampled. */
         REPLICATION,
+        /** Replica: from appending an entry until this journal has synced it. Sampled. */
+        SYNC,
         /** Replica: applying one entry. */
         MATCH,
         /** Replica: from one input's answer to the next within an entry. Sampled. */

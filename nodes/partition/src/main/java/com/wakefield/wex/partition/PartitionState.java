@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.partition.history.StreamHistories;
+import com.wakefield.wex.partition.pipeline.MatcherPipeline;
 import com.wakefield.wex.partition.reports.SessionStatusView;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.StageLatencies;
+import com.wakefield.wex.transport.StageLatencies.Stage;
 import com.wakefield.wex.transport.Worker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,6 +26,7 @@ public final class JournalSyncer implements AutoCloseable {
     private static final long SYNC_TIMEOUT_SECONDS = 20;
 
     private final Disk disk;
+    private final StageLatencies latencies;
     private final Journal journal;
     private final JournalWriter writer;
     private final boolean syncBeforeAck;
@@ -32,6 +35,9 @@ public final class JournalSyncer implements AutoCloseable {
     private JournalEnd syncedEnd;
     private long syncedPosition;
     private long recordedPosition;
+    private long polledEndPosition;
+    private long timedPosition;
+    private long timedStartNs;
     private long lastProgressNs;
     private long lastStartNs;
     private long lastPollNs;
@@ -42,6 +48,7 @@ public final class JournalSyncer implements AutoCloseable {
 
     public JournalSyncer(EventLoop loop, Disk disk, Journal journal) {
         this.disk = disk;
+        this.latencies = loop.getStageLatencies();
         this.journal = journal;
         this.writer = journal.getWriter();
         this.syncBeforeAck = journal.isSyncedBeforeAck();
@@ -108,6 +115,7 @@ public final class JournalSyncer implements AutoCloseable {
         }
         syncedPosition = position;
         lastPollNs = nowNs;
+        sampleLatency(nowNs);
         if (!running && position < journal.getEndPosition() && (syncBeforeAck || nowNs - lastStartNs >= INTERVAL_NS)) {
             lastStartNs = nowNs;
             writer.start();
@@ -124,6 +132,7 @@ public final class JournalSyncer implements AutoCloseable {
     public void truncateJournal(long position) {
         syncedEnd = journal.getIndex().getEndAt(position);
         syncedPosition = position;
+        timedPosition = 0;
         storeRecord();
         journal.truncate(position);
     }
@@ -131,6 +140,17 @@ public final class JournalSyncer implements AutoCloseable {
     @Override
     public void close() {
         recordFile.close();
+    }
+
+    private void sampleLatency(long nowNs) {
+        if (timedPosition > 0 && timedPosition <= syncedPosition) {
+            timedPosition = 0;
+            latencies.record(Stage.SYNC, nowNs - timedStartNs);
+        } else if (timedPosition == 0 && journal.getEndPosition() > Math.max(polledEndPosition, syncedPosition)) {
+            timedPosition = journal.getEndPosition();
+            timedStartNs = nowNs;
+        }
+        polledEndPosition = journal.getEndPosition();
     }
 
     private void updateRecord(long nowNs) {

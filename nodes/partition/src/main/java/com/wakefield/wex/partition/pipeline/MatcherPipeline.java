@@ -1,4 +1,4 @@
-package com.wakefield.wex.partition;
+package com.wakefield.wex.partition.pipeline;
 
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.Frame;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>An exception on either thread leaves an entry half applied. From then on nothing is matched or delivered, and each
  * call that would throws.
  */
-final class MatcherPipeline implements EntryPipeline, AutoCloseable {
+public final class MatcherPipeline implements EntryPipeline, AutoCloseable {
     private static final int SLOT_COUNT = 8;
 
     private final ReportListener listener;
@@ -50,14 +50,14 @@ final class MatcherPipeline implements EntryPipeline, AutoCloseable {
     private int pendingWork;
 
     /** Without an {@code executor}, the pipeline accepts no entry. {@code listener} always runs on the event loop. */
-    MatcherPipeline(ReportListener listener, @Nullable Executor executor) {
+    public MatcherPipeline(ReportListener listener, @Nullable Executor executor) {
         this.listener = listener;
         this.executor = executor;
         Arrays.setAll(slots, index -> new PipelineSlot());
     }
 
     /** Returns the engine, for use until the next {@link #offerEntry}. The pipeline must be empty. */
-    MatchingEngine getEngine() {
+    public MatchingEngine getEngine() {
         checkNotFailed();
         if (appliedCount != acceptedCount) {
             throw new IllegalStateException("the engine is in use by " + (acceptedCount - appliedCount) + " entries");
@@ -66,7 +66,7 @@ final class MatcherPipeline implements EntryPipeline, AutoCloseable {
     }
 
     /** Returns {@link MatchingEngine#getPendingWork} as of the last applied entry. */
-    int getPendingWork() {
+    public int getPendingWork() {
         return appliedCount == acceptedCount ? engine.getPendingWork() : pendingWork;
     }
 
@@ -101,7 +101,7 @@ final class MatcherPipeline implements EntryPipeline, AutoCloseable {
      * Has the effect of {@link MatchingEngine#onEntry}, for a completed {@code entry} or, if the pipeline is empty, a
      * new one.
      */
-    void applyEntry(LogRecord entry, InputHandler controlInputListener) {
+    public void applyEntry(LogRecord entry, InputHandler controlInputListener) {
         checkNotFailed();
         try {
             if (appliedCount == acceptedCount) {

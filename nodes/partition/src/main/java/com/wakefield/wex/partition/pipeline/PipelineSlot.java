@@ -1,4 +1,4 @@
-package com.wakefield.wex.partition;
+package com.wakefield.wex.partition.pipeline;
 
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.Frame;
