@@ -25,6 +25,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} runs, but is not ready"
 
+      - alert: WexHistoryIncomplete
+        expr: min by (node) (wex_has_history) == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} lacks part of the day's logs"
+
       - alert: WexDiskSpaceLow
         expr: min by (node) (wex_disk_free_bytes{kind!~"gateway|relay"} / wex_disk_size_bytes) < 0.1
         for: 1m

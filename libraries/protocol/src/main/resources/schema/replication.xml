@@ -50,6 +50,8 @@
       description="The sender started with a backup of its journal, and has not recovered since."/>
     <field name="historyIds" id="34" type="HistoryIds" sinceVersion="4"
       description="The last of the journal; that of the last cold vote; the last of the journal that got that vote."/>
+    <field name="hasHistory" id="60" type="BooleanType" sinceVersion="4"
+      description="The sender has both logs from the start of the day, without known damage."/>
   </sbe:message>
 
   <sbe:message name="VoteRequest" id="71">
@@ -115,6 +117,19 @@
   <sbe:message name="RepairResponse" id="80" description="The payload is whole records; empty if the peer has none.">
     <field name="position" id="1" type="int64"/>
     <field name="log" id="2" type="LogKind"/>
+  </sbe:message>
+
+  <sbe:message name="SegmentRequest" id="160" sinceVersion="4" description="Asks for part of a compressed segment's file.">
+    <field name="position" id="1" type="int64" description="The segment's first."/>
+    <field name="fileOffset" id="2" type="int64"/>
+    <field name="log" id="3" type="LogKind"/>
+  </sbe:message>
+
+  <sbe:message name="SegmentChunk" id="161" sinceVersion="4"
+    description="The payload is 128 KiB of the file, less at its end, and empty if the peer has none.">
+    <field name="position" id="1" type="int64"/>
+    <field name="fileOffset" id="2" type="int64"/>
+    <field name="log" id="3" type="LogKind"/>
   </sbe:message>
 
   <sbe:message name="Halt" id="81" description="Stops the replica set. The payload is a UTF-8 explanation."/>

@@ -8,19 +8,19 @@ import java.util.function.Supplier;
  * Reuses the buffers from which an event loop serves a peer's reads. Rebuilding that peer would otherwise allocate the
  * length of the logs here, and each garbage collection stops trading.
  */
-final class BufferPool<B> {
+public final class BufferPool<B> {
     private final Supplier<B> factory;
     private final Deque<B> freeBuffers = new ArrayDeque<>();
 
-    BufferPool(Supplier<B> factory) {
+    public BufferPool(Supplier<B> factory) {
         this.factory = factory;
     }
 
-    B acquireBuffer() {
+    public B acquireBuffer() {
         return freeBuffers.isEmpty() ? factory.get() : freeBuffers.pop();
     }
 
-    void releaseBuffer(B buffer) {
+    public void releaseBuffer(B buffer) {
         freeBuffers.push(buffer);
     }
 }

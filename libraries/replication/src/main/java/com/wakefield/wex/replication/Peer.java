@@ -32,6 +32,7 @@ final class Peer {
             long recordedSavedPosition,
             boolean journalLost,
             boolean journalOutdated,
+            boolean hasHistory,
             List<Long> historyIds) {}
 
     private final int index;
@@ -175,6 +176,7 @@ final class Peer {
                 message.recordedSavedPosition(),
                 Booleans.decode(message.journalLost()),
                 Booleans.decode(message.journalOutdated()),
+                Booleans.decode(message.hasHistory()),
                 List.of(message.historyIds(0), message.historyIds(1), message.historyIds(2)));
     }
 

@@ -148,9 +148,26 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
                 && epoch == state.getEpoch();
     }
 
-    /** Returns whether the journal and the output log are intact from the start of the day. */
-    public boolean hasCompleteHistory() {
-        return protocol.hasCompleteHistory();
+    /** Returns whether the journal and the output log exist from the start of the day, without known damage. */
+    public boolean hasHistory() {
+        return protocol.getLogMaintainer().hasHistory();
+    }
+
+    /** Like {@link #hasHistory}, and this process has read all that precedes its snapshot. */
+    public boolean hasVerifiedHistory() {
+        return protocol.getLogMaintainer().hasVerifiedHistory();
+    }
+
+    /**
+     * Returns whether this replica serves, and either it or both peers have the day's history. So a replica whose peers
+     * are both ready never has the only copy of a record.
+     */
+    public boolean isReady() {
+        return servingRole != ReplicaRole.RECOVERING
+                && (hasHistory()
+                        || peerSet.getPeers().stream()
+                                .allMatch(peer -> peer.isAlive(loop.getNowNs())
+                                        && peer.getStatus().hasHistory()));
     }
 
     public S getStateMachine() {
@@ -219,6 +236,10 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
 
     public void collectMetrics(MetricSink sink) {
         new ReplicaMetrics(state, peerSet, storage).collectMetrics(sink, loop.getNowNs());
+        sink.addGauge(
+                "has_history",
+                "1 if both logs exist from the start of the day, without known damage.",
+                hasHistory() ? 1 : 0);
     }
 
     /** Returns a cursor at the entry that starts at {@code position}. Poll it only up to the saved position. */

@@ -16,8 +16,6 @@ import com.wakefield.wex.protocol.codec.HaltEncoder;
 import com.wakefield.wex.protocol.codec.HandoverVoteDecoder;
 import com.wakefield.wex.protocol.codec.PeerStatusDecoder;
 import com.wakefield.wex.protocol.codec.PeerStatusEncoder;
-import com.wakefield.wex.protocol.codec.RepairRequestDecoder;
-import com.wakefield.wex.protocol.codec.RepairResponseDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.SnapshotChunkDecoder;
 import com.wakefield.wex.protocol.codec.SnapshotRequestDecoder;
@@ -114,8 +112,8 @@ final class ReplicaProtocol implements PeerSet.Handler {
         return Math.max(state.getSavedPosition(), storage.getApplier().getPosition());
     }
 
-    boolean hasCompleteHistory() {
-        return logMaintainer.hasCompleteHistory();
+    LogMaintainer getLogMaintainer() {
+        return logMaintainer;
     }
 
     boolean isCurrentBackup(long nowNs) {
@@ -212,6 +210,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
                 .recordedSavedPosition(storage.getRecordedSavedPosition())
                 .journalLost(Booleans.encode(state.hasLostJournal()))
                 .journalOutdated(Booleans.encode(state.hasOutdatedJournal()))
+                .hasHistory(Booleans.encode(logMaintainer.hasHistory()))
                 .putHistoryIds(
                         storage.getHistoryChain().getLastId(), state.getVotedHistoryId(), state.getParentHistoryId())
                 .priority(computeAnnouncedPriority())
@@ -263,12 +262,8 @@ final class ReplicaProtocol implements PeerSet.Handler {
             case SnapshotRequestDecoder.TEMPLATE_ID ->
                 snapshotTransfer.onRequest(connection, frame.decode(new SnapshotRequestDecoder()));
             case SnapshotChunkDecoder.TEMPLATE_ID -> snapshotTransfer.onChunk(connection, frame);
-            case RepairRequestDecoder.TEMPLATE_ID ->
-                logMaintainer.onRepairRequest(connection, frame.decode(new RepairRequestDecoder()));
-            case RepairResponseDecoder.TEMPLATE_ID ->
-                logMaintainer.onRepairResponse(frame, frame.decode(new RepairResponseDecoder()));
             case HaltDecoder.TEMPLATE_ID -> halt(frame.getPayloadText(new HaltDecoder()));
-            default -> throw frame.createUnexpectedTypeException();
+            default -> logMaintainer.onFrame(connection, frame);
         }
     }
 

@@ -1,6 +1,5 @@
 package com.wakefield.wex.replication;
 
-import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.transport.Node;
 import java.util.Optional;
 
@@ -19,8 +18,7 @@ public interface ReplicatedNode extends Node {
 
     @Override
     default boolean isReady() {
-        return getReplica().getServingRole() != ReplicaRole.RECOVERING
-                && getReplica().hasCompleteHistory();
+        return getReplica().isReady();
     }
 
     @Override

@@ -103,7 +103,7 @@ public final class StandbyReplica<S extends StateMachine> implements Agent, Auto
         return follower != null
                 && follower.isCurrent()
                 && storage.getApplier().isCurrent(journal.getEndPosition())
-                && logMaintainer.hasCompleteHistory();
+                && logMaintainer.hasHistory();
     }
 
     /** Returns how many nanoseconds of trading the loss of the active site would cost now, by both sites' clocks. */

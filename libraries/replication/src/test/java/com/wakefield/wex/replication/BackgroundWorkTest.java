@@ -102,7 +102,7 @@ class BackgroundWorkTest {
 
         backup.listFiles(fileNameRegex).forEach(backup.getDisk()::delete);
 
-        replicaSet.getSimulation().runUntil(() -> !backup.getReplica().hasCompleteHistory(), Duration.ofSeconds(6));
+        replicaSet.getSimulation().runUntil(() -> !backup.getReplica().hasVerifiedHistory(), Duration.ofSeconds(6));
         replicaSet.assertConvergence();
     }
 

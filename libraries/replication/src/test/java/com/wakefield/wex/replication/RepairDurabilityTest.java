@@ -54,7 +54,7 @@ class RepairDurabilityTest {
         disk.setFailingSyncs(name -> name.startsWith("compressing") || name.equals("journal-0000000000000000.log"));
         backup.start();
         replicaSet.finishBackgroundWork();
-        assertThat(backup.getReplica().hasCompleteHistory()).isFalse();
+        assertThat(backup.getReplica().hasVerifiedHistory()).isFalse();
 
         disk.setFailingSyncs(name -> name.startsWith("compressing"));
 
@@ -76,7 +76,7 @@ class RepairDurabilityTest {
     }
 
     private void assertJournalIsDurableOnceComplete() {
-        replicaSet.waitUntil(backup.getReplica()::hasCompleteHistory);
+        replicaSet.waitUntil(backup.getReplica()::hasVerifiedHistory);
         assertThat(LogVerifier.verifyJournal(
                                 disk.createDurableView(), TestReplicaSet.LOG_SIZES, Long.MAX_VALUE, entry -> {})
                         .intactPosition())

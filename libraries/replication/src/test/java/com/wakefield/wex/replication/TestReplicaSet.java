@@ -139,7 +139,7 @@ final class TestReplicaSet implements AutoCloseable {
         for (TestReplica replica : replicas) {
             assertThat(replica.getFailure()).doesNotThrowAnyException();
             assertThat(replica.isServing()).isTrue();
-            assertThat(replica.getReplica().hasCompleteHistory()).isTrue();
+            assertThat(replica.getReplica().hasVerifiedHistory()).isTrue();
             assertThat(replica.getStateMachine().getInputCount()).isEqualTo(savedInputIds.size());
             assertThat(replica.getStateMachine().getStateHash())
                     .isEqualTo(replicas.get(0).getStateMachine().getStateHash());

@@ -134,8 +134,13 @@ final class ClusterNode extends SupervisedProcess {
         return wasEverDamaged;
     }
 
+    /** Returns whether the node is ready, and as a replica has also verified or fetched its whole history. */
     boolean isReady() {
-        return node != null && isOnCurrentDay() && node.isReady();
+        return node != null
+                && isOnCurrentDay()
+                && node.isReady()
+                && (!(node instanceof ReplicaNode replica)
+                        || replica.getReplica().hasVerifiedHistory());
     }
 
     boolean hasRole(Node.Role role) {

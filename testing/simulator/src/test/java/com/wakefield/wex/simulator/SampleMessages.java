@@ -41,6 +41,8 @@ import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestEncoder;
+import com.wakefield.wex.protocol.codec.SegmentChunkEncoder;
+import com.wakefield.wex.protocol.codec.SegmentRequestEncoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.SnapshotChunkEncoder;
 import com.wakefield.wex.protocol.codec.SnapshotRequestEncoder;
@@ -257,6 +259,8 @@ final class SampleMessages {
                 encode(
                         new RepairRequestEncoder(),
                         request -> request.log(LogKind.JOURNAL).limitPosition(1000)),
+                encode(new SegmentRequestEncoder(), request -> request.log(LogKind.JOURNAL)),
+                encode(new SegmentChunkEncoder(), chunk -> chunk.log(LogKind.OUTPUT)),
                 encode(new RepairResponseEncoder(), response -> response.log(LogKind.OUTPUT)));
     }
 }

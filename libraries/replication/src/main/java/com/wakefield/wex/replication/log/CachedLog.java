@@ -167,7 +167,8 @@ public abstract class CachedLog implements AutoCloseable {
         return ioWorker;
     }
 
-    final SegmentDirectory getPacedDirectory() {
+    /** Returns the files, for a worker thread. */
+    public final SegmentDirectory getPacedDirectory() {
         return pacedDirectory;
     }
 

@@ -7,12 +7,13 @@ import com.wakefield.wex.transport.DiskFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One thread's random access to a compressed segment. A read decompresses only the blocks that it overlaps. */
-final class CompressedSegment implements AutoCloseable {
+public final class CompressedSegment implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CompressedSegment.class);
     private static final int NO_BLOCK = -1;
 
@@ -58,7 +59,7 @@ final class CompressedSegment implements AutoCloseable {
     }
 
     /** Returns the position of the record that holds the first byte of the next segment. */
-    long getNextRecordPosition() {
+    public long getNextRecordPosition() {
         return index.getNextRecordPosition();
     }
 
@@ -88,6 +89,16 @@ final class CompressedSegment implements AutoCloseable {
             target.write(ByteBuffer.wrap(block, 0, length), (long) blockNumber * BlockIndex.BLOCK_LENGTH);
         }
         return complete;
+    }
+
+    /** Fills {@code destination} with the file's own bytes from {@code fileOffset}, and returns the length read. */
+    public int readFile(ByteBuffer destination, long fileOffset) {
+        return file.read(destination, fileOffset);
+    }
+
+    /** Returns whether every block has the right checksum. */
+    public boolean isIntact() {
+        return IntStream.range(0, index.getBlockCount()).allMatch(blockNumber -> loadBlock(blockNumber) > 0);
     }
 
     @Override

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * the archive subdirectory. If it exists in several forms, the first of these counts. Every transition makes the new
  * form durable before it removes the old one.
  */
-final class SegmentDirectory {
+public final class SegmentDirectory {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentDirectory.class);
     private static final long NO_SEGMENT = -1;
     private static final long INSTALLING = -2;
@@ -47,7 +47,7 @@ final class SegmentDirectory {
     private final CurrentSegment currentSegment;
     private boolean scanned;
 
-    SegmentDirectory(Disk disk, LogKind kind, LogSizes sizes) {
+    public SegmentDirectory(Disk disk, LogKind kind, LogSizes sizes) {
         this.disk = disk;
         this.identity = IdentityFile.read(disk);
         this.logName = kind == LogKind.JOURNAL ? "journal" : "output";
@@ -89,7 +89,7 @@ final class SegmentDirectory {
         return directory;
     }
 
-    Disk getDisk() {
+    public Disk getDisk() {
         return disk;
     }
 
@@ -106,12 +106,12 @@ final class SegmentDirectory {
         }
     }
 
-    boolean hasRawFile(long position) {
+    public boolean hasRawFile(long position) {
         return disk.exists(getRawName(position));
     }
 
     /** Returns whether the segment that holds {@code position} exists in any form. This can block on the archive. */
-    boolean hasFile(long position) {
+    public boolean hasFile(long position) {
         String name = getCompressedName(position);
         return hasRawFile(position)
                 || disk.exists(name)
@@ -157,11 +157,11 @@ final class SegmentDirectory {
                 .anyMatch(position -> !positions.contains(position));
     }
 
-    int getSegmentLength() {
+    public int getSegmentLength() {
         return segmentLength;
     }
 
-    long getSegmentPosition(long position) {
+    public long getSegmentPosition(long position) {
         return position - position % segmentLength;
     }
 
@@ -170,11 +170,11 @@ final class SegmentDirectory {
         return getBaseName(position) + RAW_SUFFIX;
     }
 
-    String getCompressedName(long position) {
+    public String getCompressedName(long position) {
         return getBaseName(position) + COMPRESSED_SUFFIX;
     }
 
-    String getTemporaryName(String operation) {
+    public String getTemporaryName(String operation) {
         return operation + "-" + logName + ".tmp";
     }
 
@@ -211,7 +211,7 @@ final class SegmentDirectory {
         return transitionCount.get();
     }
 
-    void recordTransition(long segmentPosition) {
+    public void recordTransition(long segmentPosition) {
         compressedEndPosition.accumulateAndGet(segmentPosition + segmentLength, Math::max);
         transitionCount.incrementAndGet();
     }
@@ -226,8 +226,7 @@ final class SegmentDirectory {
     }
 
     /** Opens the compressed form of a segment, or returns null if no file with an intact index exists. */
-    @Nullable
-    CompressedSegment openCompressed(long segmentPosition) {
+    public @Nullable CompressedSegment openCompressed(long segmentPosition) {
         String name = getCompressedName(segmentPosition);
         CompressedSegment local = openCompressed(disk, name, segmentPosition);
         if (local != null || disk.exists(getVoidMarkerName(segmentPosition))) {
@@ -237,7 +236,8 @@ final class SegmentDirectory {
         return archive.isPresent() ? openCompressed(archive.get(), name, segmentPosition) : null;
     }
 
-    private @Nullable CompressedSegment openCompressed(Disk location, String name, long segmentPosition) {
+    /** Like {@link #openCompressed(long)}, for the file {@code name}. */
+    public @Nullable CompressedSegment openCompressed(Disk location, String name, long segmentPosition) {
         return location.openReadOnly(name)
                 .map(file -> CompressedSegment.open(file, segmentPosition, segmentLength, identity))
                 .orElse(null);

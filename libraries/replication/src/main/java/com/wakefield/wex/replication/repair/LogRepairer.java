@@ -1,4 +1,4 @@
-package com.wakefield.wex.replication;
+package com.wakefield.wex.replication.repair;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -10,6 +10,9 @@ import com.wakefield.wex.protocol.codec.RepairRequestDecoder;
 import com.wakefield.wex.protocol.codec.RepairRequestEncoder;
 import com.wakefield.wex.protocol.codec.RepairResponseDecoder;
 import com.wakefield.wex.protocol.codec.RepairResponseEncoder;
+import com.wakefield.wex.protocol.codec.SegmentChunkDecoder;
+import com.wakefield.wex.protocol.codec.SegmentRequestDecoder;
+import com.wakefield.wex.replication.BufferPool;
 import com.wakefield.wex.replication.log.CachedLog;
 import com.wakefield.wex.replication.log.Journal;
 import com.wakefield.wex.replication.log.RecordBuffer;
@@ -30,10 +33,13 @@ import org.slf4j.LoggerFactory;
  * snapshot that the replica started from, and again when a segment has been deleted. It also repairs what readers
  * report, and then verifies the log again, because a reader may have met only a part of the damage. Backfilling the
  * history of an empty disk is the case where every record is missing.
+ *
+ * <p>A start first skips the compressed segments, which were verified when they were written, and <i>scrubs</i> them
+ * last.
  */
-final class LogRepairer {
+public final class LogRepairer {
     private static final Logger LOG = LoggerFactory.getLogger(LogRepairer.class);
-    private static final long RESPONSE_TIMEOUT_NS = MILLISECONDS.toNanos(500);
+    static final long RESPONSE_TIMEOUT_NS = MILLISECONDS.toNanos(500);
     private static final long RETRY_DELAY_NS = MILLISECONDS.toNanos(10);
     /** Limits verification and backfill to 32 MiB/s. */
     private static final long SURGE_BATCH_INTERVAL_NS = MILLISECONDS.toNanos(4);
@@ -45,8 +51,9 @@ final class LogRepairer {
 
     private final EventLoop loop;
     private final CachedLog log;
-    private final List<Peer> peers;
+    private final List<RepairSource> peers;
     private final LongSupplier finalPosition;
+    private final SegmentFetcher fetcher;
     private final Worker worker;
     private final Worker listingWorker;
     private final RecordBuffer batch = new RecordBuffer(RecordBuffer.BATCH_LENGTH);
@@ -62,25 +69,35 @@ final class LogRepairer {
     private long requiredPosition;
     private long failedSyncEndPosition;
     private long nextListingNs;
+    private long scrubPosition;
+    private long scrubEndPosition;
+    private boolean hasSkippedPrefix;
     private int peerIndex;
 
     /** {@code finalPosition} gives the end of the records that are on disk and can never change. */
-    LogRepairer(EventLoop loop, CachedLog log, List<Peer> peers, LongSupplier finalPosition, Worker listingWorker) {
+    public LogRepairer(
+            EventLoop loop, CachedLog log, List<RepairSource> peers, LongSupplier finalPosition, Worker listingWorker) {
         this.listingWorker = listingWorker;
         this.loop = loop;
         this.log = log;
         this.peers = peers;
         this.finalPosition = finalPosition;
+        this.fetcher = new SegmentFetcher(loop, log, peers);
         this.worker = loop.createWorker("repair-sync");
     }
 
-    /** Returns whether the log has been verified and synced from its start up to {@code position}. */
-    boolean isCompleteUpTo(long position) {
+    /** Returns whether every record up to {@code position} has been read, or copied, by this process. */
+    public boolean isVerifiedUpTo(long position) {
+        return isCompleteUpTo(position) && scrubPosition >= scrubEndPosition;
+    }
+
+    /** Returns whether the log is durable from its start up to {@code position}, without known damage. */
+    public boolean isCompleteUpTo(long position) {
         return syncedPosition >= Math.max(position, requiredPosition);
     }
 
     /** Returns the end of the immutable records that await no verification, for the limit given to {@link #poll}. */
-    long getIntactPosition(long limitPosition) {
+    public long getIntactPosition(long limitPosition) {
         return verifiedPosition < Math.max(limitPosition, requiredPosition)
                 ? verifiedPosition
                 : finalPosition.getAsLong();
@@ -90,8 +107,11 @@ final class LogRepairer {
      * Takes the next step toward a log that is intact up to {@code restoredPosition}.
      *
      * @param paused whether to repair only what readers report, because a backfill writes raw segments
+     * @param catchingUp whether the scrub has to leave the disk to the replay of the journal
      */
-    void poll(long nowNs, long restoredPosition, boolean surging, boolean paused) {
+    public void poll(long nowNs, long restoredPosition, boolean surging, boolean paused, boolean catchingUp) {
+        long minIntervalNs = surging ? SURGE_BATCH_INTERVAL_NS : 0;
+        fetcher.poll(nowNs, minIntervalNs);
         if (nowNs < nextStepNs) {
             return;
         }
@@ -107,20 +127,25 @@ final class LogRepairer {
             // Perhaps no peer has this entry, and a primary that cannot send it can save nothing after it.
             throw Journal.createDamageException(damagedPosition);
         }
+        boolean mayVerify = nowNs - lastVerificationNs >= minIntervalNs;
         if (damagedPosition >= 0) {
             requestRecords(damagedPosition);
+        } else if (!hasSkippedPrefix) {
+            skipCompressedPrefix(restoredPosition);
         } else if (verifiedPosition < limitPosition) {
-            if (!paused && (!surging || nowNs - lastVerificationNs >= SURGE_BATCH_INTERVAL_NS)) {
+            if (!paused && mayVerify && !fetcher.isRunning()) {
                 verifyBatch(verifiedPosition, limitPosition);
             }
         } else if (syncedPosition < verifiedPosition) {
             syncRange(syncedPosition, verifiedPosition);
+        } else if (scrubPosition < scrubEndPosition && mayVerify && !catchingUp) {
+            scrubBatch(scrubPosition, scrubEndPosition);
         } else if (nowNs >= nextListingNs) {
             listSegments(finalPosition.getAsLong());
         }
     }
 
-    void onRequest(Connection connection, RepairRequestDecoder request) {
+    public void onRequest(Connection connection, RepairRequestDecoder request) {
         long position = request.position();
         long limitPosition = Math.min(request.limitPosition(), finalPosition.getAsLong());
         if (position < 0) {
@@ -136,14 +161,22 @@ final class LogRepairer {
         });
     }
 
-    void onResponse(Frame frame, RepairResponseDecoder response) {
+    public void onSegmentRequest(Connection connection, SegmentRequestDecoder request) {
+        fetcher.onRequest(connection, request, finalPosition.getAsLong());
+    }
+
+    public void onSegmentChunk(Connection connection, Frame frame, SegmentChunkDecoder chunk) {
+        fetcher.onChunk(connection, frame, chunk);
+    }
+
+    public void onResponse(Frame frame, RepairResponseDecoder response) {
         long position = requestedPosition;
         if (position == NO_REQUEST || response.position() != position) {
             return;
         }
         int length = Math.min(frame.getPayloadLength(response), RecordBuffer.BATCH_LENGTH);
         batch.getBuffer().putBytes(0, frame.getBuffer(), frame.getPayloadOffset(response), length);
-        int validLength = batch.getValidLength(0, length, position);
+        int validLength = limitToSegment(position, batch.getValidLength(0, length, position));
         if (validLength == 0) {
             selectOtherPeer();
             nextStepNs = loop.getNowNs() + RETRY_DELAY_NS;
@@ -165,14 +198,57 @@ final class LogRepairer {
                 this::retryLater);
     }
 
+    /** Leaves out the records of {@link #batch} that start in a later segment, which can be fetched as a whole. */
+    private int limitToSegment(long position, int validLength) {
+        int segmentLength = log.getPacedDirectory().getSegmentLength();
+        int length = 0;
+        while (length < validLength && position % segmentLength + length < segmentLength) {
+            length += batch.getRecord(length).getLength();
+        }
+        return length;
+    }
+
+    private void skipCompressedPrefix(long limitPosition) {
+        hasSkippedPrefix = true;
+        nextStepNs = DISK_ACCESS_PENDING;
+        CompressedFiles files = new CompressedFiles(log.getPacedDirectory());
+        // A repair that has already run has asked for a whole verification.
+        boolean maySkip = requiredPosition == 0;
+        log.readFiles(unused -> maySkip ? files.findPrefix(limitPosition).recordPosition() : 0L, 0L, position -> {
+            nextStepNs = 0;
+            verifiedPosition = position;
+            syncedPosition = position;
+            scrubEndPosition = position;
+        });
+    }
+
+    private void scrubBatch(long position, long limitPosition) {
+        nextStepNs = DISK_ACCESS_PENDING;
+        log.readFiles(files -> batch.load(files, position, limitPosition), 0, length -> {
+            nextStepNs = 0;
+            lastVerificationNs = loop.getNowNs();
+            scrubPosition += length;
+            if (length == 0) {
+                restartVerification(position);
+            } else if (scrubPosition == limitPosition) {
+                LOG.info("{} log is intact in its compressed segments", log.getKind());
+            }
+        });
+    }
+
+    private void restartVerification(long position) {
+        verifiedPosition = position;
+        syncedPosition = position;
+        scrubEndPosition = 0;
+    }
+
     /**
      * Verifies and syncs the log from {@code damagedPosition} or earlier. Only 0 is known to be the start of a record.
      */
     private void requireVerification(long damagedPosition) {
         requiredPosition = finalPosition.getAsLong();
         if (damagedPosition < verifiedPosition) {
-            verifiedPosition = 0;
-            syncedPosition = 0;
+            restartVerification(0);
         }
     }
 
@@ -197,10 +273,10 @@ final class LogRepairer {
         log.readFiles(files -> loadBatch(files, position, limitPosition, needsRewrite), 0, length -> {
             nextStepNs = 0;
             verifiedPosition += length;
-            if (length == 0) {
-                requestRecords(position);
-            } else {
+            if (length > 0) {
                 lastVerificationNs = loop.getNowNs();
+            } else if (!fetcher.tryStartRun(position, limitPosition)) {
+                requestRecords(position);
             }
         });
     }
@@ -250,12 +326,11 @@ final class LogRepairer {
     }
 
     private void requestRecords(long position) {
-        Peer peer = peers.get(peerIndex);
-        boolean reachable = peer.isAlive(loop.getNowNs());
+        Connection connection = peers.get(peerIndex).findConnection();
         requestedPosition = position;
-        nextStepNs = loop.getNowNs() + (reachable ? RESPONSE_TIMEOUT_NS : RETRY_DELAY_NS);
-        if (reachable) {
-            peer.getConnection()
+        nextStepNs = loop.getNowNs() + (connection != null ? RESPONSE_TIMEOUT_NS : RETRY_DELAY_NS);
+        if (connection != null) {
+            connection
                     .append(new RepairRequestEncoder())
                     .position(position)
                     .limitPosition(finalPosition.getAsLong())
