@@ -60,8 +60,8 @@ test=gateway.OverloadTest#shouldRefuseOrdersButHoldCancelsWhileAPartitionIsDown 
   define_mutation hold-orders-without-a-limit SessionRoute \
   'pendingInputs.expireOrders(overduePredicate, expiryHandler);' ''
 test=ReplicationScenarioTest#shouldAcknowledgeWithoutAGapWhileOneBackupIsFrozen \
-  define_mutation never-hedge ReportSourceSelector \
-  'else if (decideHedge())' 'else if (false)'
+  define_mutation keep-a-late-source ReportSourceSelector \
+  'substitute = candidate;' ''
 define_mutation overtake-held-cancels PendingInputQueue \
   'if (overdueCancels.size() > 0)' 'if (recentInputs.isEmpty())'
 test=ClientScenarioTest#shouldDeliverEveryFillToAMemberThatResumesReadingInAnIdleMarket \
@@ -104,3 +104,11 @@ test=gateway.ResumeAfterRestoreTest#shouldTellAMemberThatItsFillIsVoidAndNotReus
   'MarketRules.computeIdRangeStart(tradingDay, timestampNs)' '0'
 define_mutation record-no-segment-at-a-failover StreamHistories \
   'record.history.getLast().epoch() != epoch' 'false'
+
+# Changes of the report source
+test=gateway.SourceChangeTest#shouldDeliverAFillThatTheOldSourceHasNotSent \
+  define_mutation start-a-new-source-at-its-end ReportRouter \
+  '.position(livePosition)' '.position(Long.MAX_VALUE)'
+test=gateway.SourceChangeTest#shouldDeliverAFillThatTheNewSourceNoLongerCaches \
+  define_mutation assume-that-all-frames-are-cached LiveFrameCache \
+  'return position >= cachedPosition;' 'return true;'

@@ -32,12 +32,26 @@
     <field name="delayUs" id="5" type="OptionalUint16" sinceVersion="2" description="Since linkSequence was matched."/>
   </sbe:message>
 
-  <sbe:message name="SubscribeReports" id="53" description="Starts live reports, and replays a batch of earlier ones.">
+  <sbe:message name="SubscribeReports" id="53" description="Like RegisterSession, and replays a batch of reports.">
     <field name="nextReportSequence" id="1" type="int64"/>
     <field name="session" id="2" type="int32"/>
     <field name="maxReportCount" id="3" type="OptionalInt32" sinceVersion="3" description="Unless 0, limits a long replay's batch."/>
     <field name="segmentCount" id="30" type="OptionalInt32" sinceVersion="4" description="That the gateway already has."/>
   </sbe:message>
+
+  <sbe:message name="RegisterSession" id="171" sinceVersion="4"
+    description="From a gateway: this link's live reports include the session's, until UnsubscribeReports.">
+    <field name="session" id="1" type="int32"/>
+  </sbe:message>
+
+  <!-- Live reports include the segments, clock steps and logins' statuses. They end when the replica stops serving. -->
+  <sbe:message name="StartLiveReports" id="172" sinceVersion="4"
+    description="From a gateway. The replica sends what is missing since position, and then echoes this message.">
+    <field name="position" id="1" type="int64" description="Up to which the gateway has had all live reports."/>
+    <field name="startNumber" id="2" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="StopLiveReports" id="174" sinceVersion="4" description="From a gateway. It also cancels replays."/>
 
   <sbe:message name="UnsubscribeReports" id="54">
     <field name="session" id="1" type="int32"/>

@@ -21,6 +21,7 @@ import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.ReportsSkippedDecoder;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
+import com.wakefield.wex.protocol.codec.StartLiveReportsEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeReportsEncoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
@@ -223,6 +224,7 @@ final class ReportReader implements AutoCloseable {
                         .append(new OpenLinkEncoder())
                         .linkId(loop.getRandom().nextLong(1, Long.MAX_VALUE))
                         .nextLinkSequence(1);
+                connection.append(new StartLiveReportsEncoder()).position(Long.MAX_VALUE);
                 cursorsBySession.values().forEach(this::requestReplay);
             }
         }

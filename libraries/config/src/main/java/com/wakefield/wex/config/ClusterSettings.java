@@ -23,7 +23,6 @@ import java.time.ZoneId;
  */
 public record ClusterSettings(
         boolean syncBeforeAck,
-        ReplyPolicy replyPolicy,
         long snapshotIntervalBytes,
         int maxOpenOrdersPerSession,
         int maxOpenOrders,
@@ -45,7 +44,6 @@ public record ClusterSettings(
 
     public static final ClusterSettings DEFAULTS = new ClusterSettings(
             true,
-            ReplyPolicy.ONE_BACKUP,
             384L << 20,
             4_000_000,
             5_000_000,

@@ -16,6 +16,9 @@ import java.util.Map;
 public final class SettingsTable {
     private static final RecordComponent[] COMPONENTS = ClusterSettings.class.getRecordComponents();
 
+    /** Cluster files of releases before 0.4.0 can have this key. It has no effect. */
+    private static final String REMOVED_KEY = "reply_policy";
+
     private SettingsTable() {}
 
     /**
@@ -48,7 +51,7 @@ public final class SettingsTable {
                 settings = section.convertValue(key, () -> replaceValue(previous, key, section.getScalarText(key)));
             }
         }
-        section.rejectUnknownKeys();
+        section.rejectUnknownKeys(REMOVED_KEY);
         return settings;
     }
 
@@ -63,16 +66,10 @@ public final class SettingsTable {
     }
 
     private static String formatValue(Object value) {
-        if (value instanceof Enum<?> constant) {
-            return "\"" + EnumNames.format(constant) + "\"";
-        }
         return value instanceof ZoneId ? "\"" + value + "\"" : value.toString();
     }
 
     private static Object parseValue(String text, Object oldValue) {
-        if (oldValue instanceof Enum<?> constant) {
-            return EnumNames.parse(text, constant.getDeclaringClass().getEnumConstants());
-        }
         if (oldValue instanceof Boolean) {
             if (!text.matches("true|false")) {
                 throw new IllegalArgumentException("'" + text + "' must be true or false");

@@ -90,9 +90,9 @@ final class TomlSection {
     }
 
     /** Call this after reading every key that the table may have. */
-    void rejectUnknownKeys() {
+    void rejectUnknownKeys(String... ignoredKeys) {
         for (String key : table.keySet()) {
-            if (!knownKeys.contains(key)) {
+            if (!knownKeys.contains(key) && !List.of(ignoredKeys).contains(key)) {
                 throw createError(key, "unknown key '" + key + "'; expected one of " + String.join(", ", knownKeys));
             }
         }

@@ -87,6 +87,16 @@ class ClusterDirectoryTest {
         assertThatThrownBy(this::createCluster).hasMessageContaining("symbols.csv: a new cluster would overwrite");
     }
 
+    @Test
+    void shouldIgnoreTheReplyPolicyOfAnEarlierRelease() throws IOException {
+        ClusterSettings expected = ClusterDirectory.load(directory).settings();
+        Path file = directory.resolve("cluster.toml");
+        Files.writeString(file, Files.readString(file).replace("[settings]", "[settings]\nreply_policy = \"primary\""));
+
+        assertThat(Files.readString(file)).contains("reply_policy");
+        assertThat(ClusterDirectory.load(directory).settings()).isEqualTo(expected);
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             cluster.toml    | version = 2      | version = 3            | 1: version 3 is not supported
@@ -96,7 +106,6 @@ class ClusterDirectoryTest {
             cluster.toml    | cluster_id = .*  | cluster_id = "1"       | 2: cluster_id = '1' must be 16 hexadecimal
             cluster.toml    | . sync_before.*  | sync = true            | 8: unknown key 'sync'
             cluster.toml    | . sync_before.*  | sync_before_ack = 1    | 8: sync_before_ack: '1' must be true or false
-            cluster.toml    | . reply_policy.* | reply_policy = "all"   | 9: reply_policy: 'all' must be one of primary,
             cluster.toml    | = 77             | = 0                    | \\d+: max_open_orders_per_session = 0 must be
             cluster.toml    | = 77             | = 9999999999           | \\d+: max_open_orders_per_session: '9999999999'
             cluster.toml    | replica-0-1      | replica-0-0            | \\d+: name replica-0-0 is already used on line

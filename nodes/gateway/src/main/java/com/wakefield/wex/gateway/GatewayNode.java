@@ -74,9 +74,8 @@ public final class GatewayNode implements ManagedNode, Acceptor {
         this.dayCounter = config.day().dayCounter();
         this.directory =
                 new Directory(config, new OrderLimits(loop, config.settings().transitAllowanceMs()));
-        HedgeLimiter hedgeLimiter = new HedgeLimiter(config.getPartitionCount());
         this.partitions = IntStream.range(0, config.getPartitionCount())
-                .mapToObj(partition -> new PartitionClient(loop, config, node, partition, directory, hedgeLimiter))
+                .mapToObj(partition -> new PartitionClient(loop, config, node, partition, directory))
                 .toList();
         this.refusalVerifier =
                 new RefusalVerifier(loop, config.revision(), () -> IsolationDetector.isIsolated(partitions));

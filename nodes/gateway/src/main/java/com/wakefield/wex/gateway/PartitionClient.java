@@ -34,13 +34,7 @@ final class PartitionClient implements ReplicaLink.Listener, PrimaryLocator.List
     private final ReportSourceSelector sourceSelector;
     private final LongHashSet symbols = new LongHashSet();
 
-    PartitionClient(
-            EventLoop loop,
-            ClusterConfig config,
-            NodeConfig gateway,
-            int index,
-            Directory directory,
-            HedgeLimiter hedgeLimiter) {
+    PartitionClient(EventLoop loop, ClusterConfig config, NodeConfig gateway, int index, Directory directory) {
         this.index = index;
         this.directory = directory;
         this.reportRouter = new ReportRouter(loop);
@@ -52,8 +46,7 @@ final class PartitionClient implements ReplicaLink.Listener, PrimaryLocator.List
         this.forwarder = new InputForwarder(loop, directory.getOrderLimits(), locator, linkId);
         this.logins = new PartitionLogins(locator, forwarder);
         int gatewayIndex = config.getNodes(NodeKind.GATEWAY).indexOf(gateway);
-        this.sourceSelector = new ReportSourceSelector(
-                loop, config.settings().replyPolicy(), gatewayIndex, links, reportRouter, hedgeLimiter);
+        this.sourceSelector = new ReportSourceSelector(loop, gatewayIndex, links, reportRouter);
     }
 
     int getIndex() {
@@ -92,6 +85,11 @@ final class PartitionClient implements ReplicaLink.Listener, PrimaryLocator.List
                 "inputs",
                 "The requests and logins that a partition has saved.",
                 forwarder.getAcknowledgedCount(),
+                labels);
+        sink.addCounter(
+                "report_source_changes",
+                "The changes of the replica that sends a partition's reports.",
+                reportRouter.getSourceChangeCount(),
                 labels);
     }
 
@@ -140,12 +138,13 @@ final class PartitionClient implements ReplicaLink.Listener, PrimaryLocator.List
      */
     @Override
     public void onAck(ReplicaLink link, LinkAckDecoder ack) {
-        if (reportRouter.getSources().contains(link) || !reportRouter.hasSubscriptions()) {
+        boolean isAnswered = reportRouter.onAck(link, ack.appliedPosition());
+        if (isAnswered) {
             forwarder.acknowledge(link, ack.linkSequence());
         }
         locator.onAck(link, ack);
-        forwarder.updateCredit(sourceSelector.getCreditPerMs());
-        sourceSelector.onAck(link);
+        forwarder.updateCredit(link.getCreditPerMs());
+        sourceSelector.onAck(link, isAnswered);
         forwarder.getScheduler().forwardPendingInputs();
     }
 

@@ -24,6 +24,7 @@ import com.wakefield.wex.protocol.codec.ReportsSkippedDecoder;
 import com.wakefield.wex.protocol.codec.SessionInUseDecoder;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import com.wakefield.wex.protocol.codec.StallStatusDecoder;
+import com.wakefield.wex.protocol.codec.StartLiveReportsDecoder;
 import com.wakefield.wex.protocol.codec.StreamSegmentDecoder;
 import com.wakefield.wex.protocol.history.HistoryIds;
 import com.wakefield.wex.transport.Connection;
@@ -193,6 +194,7 @@ final class ReplicaLink implements ConnectionHandler {
             connection.append(new ForwardLinkEncoder()).replicaIndex((short) replicaIndex);
         }
         listener.appendOpenLink(connection);
+        listener.getReportRouter().onLinkOpen(connection);
         stalled = false;
         lagDetector = new LagDetector();
         timeWriter = new InputTimeWriter(loop, connection);
@@ -226,6 +228,11 @@ final class ReplicaLink implements ConnectionHandler {
                 listener.getReportRouter()
                         .onReportsSkipped(
                                 this, frame.decode(new ReportsSkippedDecoder()).session());
+            case StartLiveReportsDecoder.TEMPLATE_ID ->
+                listener.getReportRouter()
+                        .onLiveReportsStarted(
+                                this,
+                                frame.decode(new StartLiveReportsDecoder()).startNumber());
             case StreamSegmentDecoder.TEMPLATE_ID ->
                 listener.getReportRouter().onSegment(frame.decode(new StreamSegmentDecoder()));
             case ClockStepDecoder.TEMPLATE_ID ->

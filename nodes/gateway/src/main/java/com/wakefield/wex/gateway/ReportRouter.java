@@ -1,27 +1,40 @@
 package com.wakefield.wex.gateway;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.config.NodeCounts;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.ClockStepDecoder;
+import com.wakefield.wex.protocol.codec.RegisterSessionEncoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
+import com.wakefield.wex.protocol.codec.StartLiveReportsEncoder;
+import com.wakefield.wex.protocol.codec.StopLiveReportsEncoder;
 import com.wakefield.wex.protocol.codec.StreamSegmentDecoder;
 import com.wakefield.wex.protocol.codec.SubscribeReportsEncoder;
 import com.wakefield.wex.protocol.codec.UnsubscribeReportsEncoder;
+import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.agrona.collections.ArrayUtil;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes one partition's reports to the member connections that read them. Live and replayed reports, from any number
  * of replicas, take the same path: a stream accepts only its next report, and a stream that is behind causes a replay.
  *
- * <p>A replica can be current and yet unable to read its old reports. So a session whose replay does not advance is
- * subscribed at all replicas until that replay ends.
+ * <p>Every replica knows this gateway's sessions, and one, the <i>source</i>, sends their live reports. A new source
+ * continues at the journal position that the old one had reached. So a change costs work only for the <i>tracked</i>
+ * sessions: those that await a status or a replay, and those that a drop copy merges.
+ *
+ * <p>A replica can be current and yet unable to read its old reports. So a replay that does not advance is requested
+ * from all replicas.
  */
 final class ReportRouter {
     private static final long PROGRESS_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(100);
@@ -31,15 +44,30 @@ final class ReportRouter {
     private static final int QUEUED_CHECK_COUNT = 20;
 
     private final Int2ObjectHashMap<Subscription> subscriptionsBySession = new Int2ObjectHashMap<>();
+    private final Set<Subscription> trackedSubscriptions = new LinkedHashSet<>();
+    private final List<Connection> connections = new ArrayList<>();
+    private final RegisterSessionEncoder registerEncoder = new RegisterSessionEncoder();
     private final SubscribeReportsEncoder subscribeEncoder = new SubscribeReportsEncoder();
     private final UnsubscribeReportsEncoder unsubscribeEncoder = new UnsubscribeReportsEncoder();
-    private List<ReplicaLink> sources = List.of();
     private List<ReplicaLink> candidates = List.of();
+    private @Nullable ReplicaLink source;
+
+    /** The source, from its echo of {@link #startNumber}. Its earlier messages can precede a gap. */
+    private @Nullable ReplicaLink liveSource;
+
+    private long startNumber;
+    private List<Long> historyIds = List.of();
+
+    /**
+     * The live frames of the entries before this journal position have arrived, for each session that is not tracked.
+     */
+    private long livePosition;
 
     private static final class Subscription {
         private final int session;
         private final int[] pendingReplayCounts = new int[NodeCounts.REPLICAS_PER_PARTITION];
         private ReportStream[] streams = {};
+        private boolean awaitsStatus;
         private boolean usesAllCandidates;
         private long replaySequence;
         private int stalledCheckCount;
@@ -58,6 +86,17 @@ final class ReportRouter {
             }
             return sequence;
         }
+
+        boolean needsTracking() {
+            boolean isNeeded = awaitsStatus || usesAllCandidates;
+            for (int count : pendingReplayCounts) {
+                isNeeded |= count > 0;
+            }
+            for (ReportStream stream : streams) {
+                isNeeded |= stream.isMerged() || stream.needsReplay();
+            }
+            return isNeeded;
+        }
     }
 
     ReportRouter(EventLoop loop) {
@@ -68,32 +107,83 @@ final class ReportRouter {
         return candidates;
     }
 
-    List<ReplicaLink> getSources() {
-        return sources;
+    @Nullable
+    ReplicaLink getSource() {
+        return source;
     }
 
-    boolean hasSubscriptions() {
-        return !subscriptionsBySession.isEmpty();
+    /** Returns how often a replica has become the source. */
+    long getSourceChangeCount() {
+        return startNumber;
     }
 
-    /** {@code newCandidates} has one link to each serving replica, and includes {@code newSources}. */
-    void setSources(List<ReplicaLink> newSources, List<ReplicaLink> newCandidates) {
-        List<ReplicaLink> oldSources = sources;
+    /** Registers all sessions on a new connection to a replica. */
+    void onLinkOpen(Connection connection) {
+        connections.removeIf(Connection::isClosed);
+        connections.add(connection);
+        subscriptionsBySession.forEachInt(
+                (session, subscription) -> connection.append(registerEncoder).session(session));
+    }
+
+    /** {@code newCandidates} has one link to each serving replica, and includes {@code newSource}. */
+    void setSource(@Nullable ReplicaLink newSource, List<ReplicaLink> newCandidates) {
+        ReplicaLink oldSource = source;
         List<ReplicaLink> oldCandidates = candidates;
-        sources = newSources;
+        source = newSource;
         candidates = newCandidates;
-        boolean hasNewSources = !newSources.equals(oldSources);
-        for (Subscription subscription : subscriptionsBySession.values()) {
-            if (hasNewSources || subscription.usesAllCandidates) {
-                moveSubscription(subscription, subscription.usesAllCandidates ? oldCandidates : oldSources, oldSources);
+        boolean hasNewHistory = newSource != null && !newSource.getHistoryIds().equals(historyIds);
+        if (hasNewHistory) {
+            // After a cold election, each login has to be renewed, which its next status causes.
+            historyIds = requireNonNull(newSource).getHistoryIds();
+            subscriptionsBySession.values().forEach(this::awaitStatus);
+        }
+        for (ReplicaLink link : oldCandidates) {
+            if (!newCandidates.contains(link) || (link == oldSource && link != newSource)) {
+                stopReports(link);
+            }
+        }
+        if (newSource != oldSource || hasNewHistory) {
+            liveSource = null;
+            if (newSource != null) {
+                startLiveReports(newSource);
+            }
+        }
+        for (Subscription subscription : trackedSubscriptions) {
+            if (subscription.usesAllCandidates) {
+                requestReplays(subscription);
             }
         }
     }
 
+    void onLiveReportsStarted(ReplicaLink link, long echoedStartNumber) {
+        if (link == source && echoedStartNumber == startNumber) {
+            liveSource = link;
+        }
+    }
+
+    /**
+     * {@code link} has applied the entries before {@code appliedPosition}. Returns whether their reports have arrived,
+     * or no session reads any.
+     */
+    boolean onAck(ReplicaLink link, long appliedPosition) {
+        if (link == liveSource) {
+            livePosition = appliedPosition;
+        }
+        return link == liveSource || subscriptionsBySession.isEmpty();
+    }
+
     void addStream(ReportStream stream) {
-        Subscription subscription = subscriptionsBySession.computeIfAbsent(stream.getSession(), Subscription::new);
+        Subscription subscription = subscriptionsBySession.get(stream.getSession());
+        if (subscription == null) {
+            subscription = new Subscription(stream.getSession());
+            subscriptionsBySession.put(stream.getSession(), subscription);
+            connections.forEach(connection -> connection.append(registerEncoder).session(stream.getSession()));
+        }
         subscription.streams = ArrayUtil.add(subscription.streams, stream);
-        getSources(subscription).forEach(source -> subscribe(source, subscription, stream));
+        awaitStatus(subscription);
+        if (source != null) {
+            subscribe(source, subscription, stream);
+        }
     }
 
     void removeStream(ReportStream stream) {
@@ -101,11 +191,15 @@ final class ReportRouter {
         subscription.streams = ArrayUtil.remove(subscription.streams, stream);
         if (subscription.streams.length == 0) {
             subscriptionsBySession.remove(stream.getSession());
-            getSources(subscription).forEach(source -> unsubscribe(source, subscription));
+            trackedSubscriptions.remove(subscription);
+            connections.forEach(
+                    connection -> connection.append(unsubscribeEncoder).session(stream.getSession()));
         }
     }
 
+    /** A recovered journal uses positions again, and may lack reports that the members have. */
     void disconnectMembers(String cause) {
+        livePosition = 0;
         for (Subscription subscription : subscriptionsBySession.values()) {
             for (ReportStream stream : subscription.streams) {
                 stream.disconnectMember(cause);
@@ -115,7 +209,7 @@ final class ReportRouter {
 
     /** Restarts the replay of a stream whose member has resumed reading. */
     void resumeStream(ReportStream stream) {
-        requestReplaysFromAllSources(subscriptionsBySession.get(stream.getSession()));
+        requestReplays(subscriptionsBySession.get(stream.getSession()));
     }
 
     /** Asks for a status of the stream's session that is newer than the last. */
@@ -124,14 +218,14 @@ final class ReportRouter {
         resumeStream(stream);
     }
 
-    void onReport(ReplicaLink source, Frame frame, ReportDecoder report) {
+    void onReport(ReplicaLink link, Frame frame, ReportDecoder report) {
         Subscription subscription = subscriptionsBySession.get(report.session());
         if (subscription != null) {
             for (ReportStream stream : subscription.streams) {
                 boolean isDone = stream.offer(frame, report.reportSequence());
-                stream.onLinkProgress(source.getConnection(), report.reportSequence(), false);
+                stream.onLinkProgress(link.getConnection(), report.reportSequence(), false);
                 if (!isDone) {
-                    requestReplays(source, subscription);
+                    requestReplays(subscription);
                 }
             }
         }
@@ -155,57 +249,78 @@ final class ReportRouter {
         }
     }
 
-    void onReportsSkipped(ReplicaLink source, int session) {
+    void onReportsSkipped(ReplicaLink link, int session) {
         Subscription subscription = subscriptionsBySession.get(session);
         if (subscription != null) {
+            if (link == source) {
+                awaitStatus(subscription);
+            }
             for (ReportStream stream : subscription.streams) {
-                stream.onReportsSkipped(source.getConnection());
+                stream.onReportsSkipped(link.getConnection());
             }
         }
     }
 
-    void onSessionStatus(ReplicaLink source, SessionStatusDecoder status) {
+    void onSessionStatus(ReplicaLink link, SessionStatusDecoder status) {
         Subscription subscription = subscriptionsBySession.get(status.session());
         if (subscription == null) {
             return;
         }
-        if (Booleans.decode(status.endsReplay()) && subscription.pendingReplayCounts[source.getIndex()] > 0) {
-            subscription.pendingReplayCounts[source.getIndex()]--;
+        if (Booleans.decode(status.endsReplay()) && subscription.pendingReplayCounts[link.getIndex()] > 0) {
+            subscription.pendingReplayCounts[link.getIndex()]--;
+        }
+        boolean isLive = link == liveSource;
+        if (isLive) {
+            subscription.awaitsStatus = false;
+            // The source can be behind the previous one, which never had this session.
+            livePosition = Math.min(livePosition, status.appliedPosition());
         }
         for (ReportStream stream : subscription.streams) {
             stream.onStatus(status);
-            stream.onLinkProgress(source.getConnection(), status.lastReportSequence(), true);
+            stream.onLinkProgress(link.getConnection(), status.lastReportSequence(), isLive);
         }
-        requestReplaysFromAllSources(subscription);
+        requestReplays(subscription);
+        if (!subscription.needsTracking()) {
+            trackedSubscriptions.remove(subscription);
+        }
     }
 
-    private List<ReplicaLink> getSources(Subscription subscription) {
-        return subscription.usesAllCandidates ? candidates : sources;
-    }
-
-    /** Hedges are frequent on a busy host, so this does not allocate. */
-    private void moveSubscription(Subscription subscription, List<ReplicaLink> oldLinks, List<ReplicaLink> oldSources) {
-        List<ReplicaLink> newLinks = getSources(subscription);
-        for (int index = 0; index < oldLinks.size(); index++) {
-            if (!newLinks.contains(oldLinks.get(index))) {
-                unsubscribe(oldLinks.get(index), subscription);
-            }
-        }
-        for (int index = 0; index < newLinks.size(); index++) {
-            ReplicaLink link = newLinks.get(index);
-            // A subscription also makes a new source repeat the acknowledgement that was ignored before.
-            if (!oldLinks.contains(link) || (sources.contains(link) && !oldSources.contains(link))) {
+    private void startLiveReports(ReplicaLink link) {
+        link.getConnection()
+                .append(new StartLiveReportsEncoder())
+                .position(livePosition)
+                .startNumber(++startNumber);
+        for (Subscription subscription : trackedSubscriptions) {
+            if (subscription.needsTracking()) {
+                subscription.awaitsStatus = true;
                 for (ReportStream stream : subscription.streams) {
                     subscribe(link, subscription, stream);
                 }
             }
         }
-        requestReplaysFromAllSources(subscription);
+    }
+
+    private void stopReports(ReplicaLink link) {
+        if (link.getConnection().isOpen()) {
+            link.getConnection().append(new StopLiveReportsEncoder());
+        }
+        for (Subscription subscription : trackedSubscriptions) {
+            subscription.awaitsStatus |= subscription.pendingReplayCounts[link.getIndex()] > 0 && link == liveSource;
+            subscription.pendingReplayCounts[link.getIndex()] = 0;
+            for (ReportStream stream : subscription.streams) {
+                stream.onReportsSkipped(link.getConnection());
+            }
+        }
+    }
+
+    private void awaitStatus(Subscription subscription) {
+        subscription.awaitsStatus = true;
+        trackedSubscriptions.add(subscription);
     }
 
     private void checkReplayProgress() {
         boolean hasSourceProgress = false;
-        for (Subscription subscription : subscriptionsBySession.values()) {
+        for (Subscription subscription : trackedSubscriptions) {
             long previousSequence = subscription.replaySequence;
             subscription.replaySequence = subscription.findReplaySequence();
             boolean isUnchanged = subscription.replaySequence == previousSequence;
@@ -214,49 +329,42 @@ final class ReportRouter {
             hasSourceProgress |= !isUnchanged && previousSequence != 0 && !subscription.usesAllCandidates;
         }
         int maxCheckCount = hasSourceProgress ? QUEUED_CHECK_COUNT : STALLED_CHECK_COUNT;
-        for (Subscription subscription : subscriptionsBySession.values()) {
-            if (subscription.usesAllCandidates
-                    ? subscription.replaySequence == 0
-                    : subscription.stalledCheckCount >= maxCheckCount) {
-                List<ReplicaLink> oldLinks = getSources(subscription);
-                subscription.usesAllCandidates = !subscription.usesAllCandidates;
-                moveSubscription(subscription, oldLinks, sources);
+        for (Subscription subscription : trackedSubscriptions) {
+            if (subscription.replaySequence == 0) {
+                subscription.usesAllCandidates = false;
+            } else if (subscription.stalledCheckCount >= maxCheckCount) {
+                subscription.usesAllCandidates = true;
+                requestReplays(subscription);
             }
         }
+        trackedSubscriptions.removeIf(subscription -> !subscription.needsTracking());
     }
 
-    private void requestReplaysFromAllSources(Subscription subscription) {
-        List<ReplicaLink> links = getSources(subscription);
-        for (int index = 0; index < links.size(); index++) {
-            requestReplays(links.get(index), subscription);
+    private void requestReplays(Subscription subscription) {
+        if (subscription.findReplaySequence() == 0) {
+            return;
         }
-    }
-
-    private void requestReplays(ReplicaLink source, Subscription subscription) {
-        if (subscription.pendingReplayCounts[source.getIndex()] == 0
-                && getSources(subscription).contains(source)) {
-            for (ReportStream stream : subscription.streams) {
-                if (stream.needsReplay()) {
-                    subscribe(source, subscription, stream);
+        trackedSubscriptions.add(subscription);
+        for (int index = 0; index < candidates.size(); index++) {
+            ReplicaLink link = candidates.get(index);
+            if ((link == source || subscription.usesAllCandidates)
+                    && subscription.pendingReplayCounts[link.getIndex()] == 0) {
+                for (ReportStream stream : subscription.streams) {
+                    if (stream.needsReplay()) {
+                        subscribe(link, subscription, stream);
+                    }
                 }
             }
         }
     }
 
-    private void subscribe(ReplicaLink source, Subscription subscription, ReportStream stream) {
-        subscription.pendingReplayCounts[source.getIndex()]++;
-        source.getConnection()
+    private void subscribe(ReplicaLink link, Subscription subscription, ReportStream stream) {
+        subscription.pendingReplayCounts[link.getIndex()]++;
+        link.getConnection()
                 .append(subscribeEncoder)
                 .session(subscription.session)
                 .nextReportSequence(stream.getReplaySequence())
                 .maxReportCount(stream.getMaxReplayCount())
                 .segmentCount(stream.getHistory().size());
-    }
-
-    private void unsubscribe(ReplicaLink source, Subscription subscription) {
-        subscription.pendingReplayCounts[source.getIndex()] = 0;
-        if (source.getConnection().isOpen()) {
-            source.getConnection().append(unsubscribeEncoder).session(subscription.session);
-        }
     }
 }

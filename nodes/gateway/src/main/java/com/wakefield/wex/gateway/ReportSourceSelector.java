@@ -2,63 +2,61 @@ package com.wakefield.wex.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.wakefield.wex.config.ReplyPolicy;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the replicas that send one partition's reports to this gateway. When a single backup is the source and falls
- * behind, the selector <i>hedges</i>: it adds a second source for a while, and then keeps the one that is further
- * ahead. Adding rather than switching keeps the live reports flowing, so that overload cannot turn into a storm of
- * replays. A replica that {@linkplain LagDetector lags} for much longer is a source only if there is no other.
+ * Chooses the replica that sends one partition's reports to this gateway. That is a preferred backup, or a
+ * <i>substitute</i> that has acknowledged an input for which the source was late. A replica that
+ * {@linkplain LagDetector lags} for much longer is the source only if there is no other.
  */
 final class ReportSourceSelector {
-    /** How long a source that is behind the primary may be silent, on a network without jitter. */
-    private static final long MIN_LAG_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(2);
+    /** How long a source that is behind another replica may be silent, on a network without jitter. */
+    private static final long MIN_SILENCE_TIMEOUT_NS = MILLISECONDS.toNanos(2);
 
-    /** For how many such intervals a source that makes progress may lag one acknowledgement of the primary. */
-    private static final int MAX_LAG_CHECK_COUNT = 4;
+    /** For how many such timeouts a source that makes progress may lag one acknowledgement of another replica. */
+    private static final int LAG_TIMEOUT_FACTOR = 4;
 
-    private static final long HEDGE_DURATION_NS = MILLISECONDS.toNanos(100);
+    /**
+     * A substitute stays at least this long, unless it is late too. Each further change within this time doubles the
+     * timeouts: if the gateway's own network is the bottleneck, every source is late, and a change repeats reports.
+     */
+    private static final long MIN_SUBSTITUTE_DURATION_NS = MILLISECONDS.toNanos(100);
 
     private static final long POSITION_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(50);
 
-    private static final Comparator<ReplicaLink> PREFERENCE = Comparator.comparing((ReplicaLink link) ->
-                    !link.isResponsive() || link.getLagDetector().isLagging())
-            .thenComparing(ReplicaLinks.PREFERENCE);
+    private static final Comparator<ReplicaLink> PREFERENCE =
+            Comparator.comparing((ReplicaLink link) -> !isHealthy(link)).thenComparing(ReplicaLinks.PREFERENCE);
 
     private final EventLoop loop;
-    private final HedgeLimiter hedgeLimiter;
-    private final ReplyPolicy policy;
+    private final int gatewayIndex;
     private final ReplicaLinks links;
     private final ReportRouter router;
     private final Timer lagTimer;
-    private final Timer hedgeTimer;
-    private int backupPreference;
+    private @Nullable ReplicaLink substitute;
+    private long substituteEndNs = Long.MIN_VALUE;
+    private int recentChangeCount;
     private long epoch;
+
+    // The last input whose answer has arrived, and when the source last made such progress.
+    private long answeredSequence;
+    private long progressNs;
+
     private long expectedSequence;
     private long expectedSinceNs;
 
     /** Gateways with consecutive {@code gatewayIndex} values prefer different backups. */
-    ReportSourceSelector(
-            EventLoop loop,
-            ReplyPolicy policy,
-            int gatewayIndex,
-            ReplicaLinks links,
-            ReportRouter router,
-            HedgeLimiter hedgeLimiter) {
+    ReportSourceSelector(EventLoop loop, int gatewayIndex, ReplicaLinks links, ReportRouter router) {
         this.loop = loop;
-        this.hedgeLimiter = hedgeLimiter;
-        this.policy = policy;
-        this.backupPreference = gatewayIndex;
+        this.gatewayIndex = gatewayIndex;
         this.links = links;
         this.router = router;
-        this.lagTimer = loop.createTimer(this::startHedgeIfBehind);
-        this.hedgeTimer = loop.createTimer(this::endHedge);
+        this.lagTimer = loop.createTimer(this::replaceSourceIfLate);
         loop.createTimer(this::comparePositions).scheduleRepeating(POSITION_CHECK_INTERVAL_NS);
     }
 
@@ -66,33 +64,82 @@ final class ReportSourceSelector {
     void select(long currentEpoch) {
         epoch = currentEpoch;
         List<ReplicaLink> candidates = links.findLinks(ReplicaRole.BACKUP, epoch);
-        Collections.rotate(candidates, backupPreference);
-        candidates.addAll(
-                policy == ReplyPolicy.PRIMARY ? 0 : candidates.size(), links.findLinks(ReplicaRole.PRIMARY, epoch));
+        Collections.rotate(candidates, gatewayIndex);
+        candidates.addAll(links.findLinks(ReplicaRole.PRIMARY, epoch));
         candidates.sort(PREFERENCE);
-        int sourceCount = policy == ReplyPolicy.BOTH_BACKUPS || hedgeTimer.isScheduled() ? 2 : 1;
-        router.setSources(candidates.stream().limit(sourceCount).toList(), candidates);
+        if (substitute != null && !(candidates.contains(substitute) && isHealthy(substitute))) {
+            substitute = null;
+        }
+        ReplicaLink source = substitute != null || candidates.isEmpty() ? substitute : candidates.get(0);
+        if (source != null && source != router.getSource()) {
+            expectedSinceNs =
+                    loop.getNowNs() + source.getProber().getEstimator().getBaseRoundTripNs();
+            progressNs = expectedSinceNs;
+        }
+        router.setSource(source, candidates);
         watchNewestAck();
     }
 
-    /** Returns the credit of the fastest source, whose queue is the one that members wait for. */
-    int getCreditPerMs() {
-        List<ReplicaLink> sources = router.getSources();
-        int creditPerMs = 0;
-        for (int index = 0; index < sources.size(); index++) {
-            creditPerMs = Math.max(creditPerMs, sources.get(index).getCreditPerMs());
+    /** {@code link} has acknowledged inputs, whose answers have arrived if it {@code isAnswered}. */
+    void onAck(ReplicaLink link, boolean isAnswered) {
+        if (isAnswered && link.getAcknowledgedSequence() != answeredSequence) {
+            answeredSequence = link.getAcknowledgedSequence();
+            progressNs = loop.getNowNs();
         }
-        return creditPerMs;
+        watchAck(link);
     }
 
-    /** Starts to time the source, if {@code link} has acknowledged more. */
-    void onAck(ReplicaLink link) {
-        if (policy == ReplyPolicy.ONE_BACKUP
+    private static boolean isHealthy(ReplicaLink link) {
+        return link.isResponsive() && !link.getLagDetector().isLagging();
+    }
+
+    private void watchAck(ReplicaLink link) {
+        ReplicaLink source = router.getSource();
+        if (source != null
+                && link != source
                 && !lagTimer.isScheduled()
-                && isOnlySourceBehind(link.getAcknowledgedSequence())) {
+                && link.getAcknowledgedSequence() > answeredSequence) {
             expectedSequence = link.getAcknowledgedSequence();
-            expectedSinceNs = link.getProgressNs();
-            lagTimer.schedule(expectedSinceNs + getLagCheckIntervalNs() - loop.getNowNs());
+            expectedSinceNs = Math.max(expectedSinceNs, link.getProgressNs());
+            lagTimer.schedule(expectedSinceNs + getSilenceTimeoutNs(source) - loop.getNowNs());
+        }
+    }
+
+    private void watchNewestAck() {
+        List<ReplicaLink> candidates = router.getCandidates();
+        for (int index = 0; index < candidates.size(); index++) {
+            watchAck(candidates.get(index));
+        }
+    }
+
+    private long getSilenceTimeoutNs(ReplicaLink source) {
+        long jitterMarginNs = source.getProber().getEstimator().getJitterMarginNs();
+        int doublingCount = loop.getNowNs() < substituteEndNs ? recentChangeCount - 1 : 0;
+        return Math.max(MIN_SILENCE_TIMEOUT_NS, jitterMarginNs) << doublingCount;
+    }
+
+    private void replaceSourceIfLate() {
+        ReplicaLink source = router.getSource();
+        if (source == null || answeredSequence >= expectedSequence) {
+            watchNewestAck();
+            return;
+        }
+        long timeoutNs = getSilenceTimeoutNs(source);
+        long deadlineNs = Math.min(
+                Math.max(expectedSinceNs, progressNs) + timeoutNs, expectedSinceNs + LAG_TIMEOUT_FACTOR * timeoutNs);
+        if (loop.getNowNs() < deadlineNs) {
+            lagTimer.schedule(deadlineNs - loop.getNowNs());
+            return;
+        }
+        for (ReplicaLink candidate : router.getCandidates()) {
+            if (candidate != source && isHealthy(candidate) && candidate.getAcknowledgedSequence() > answeredSequence) {
+                recentChangeCount = loop.getNowNs() < substituteEndNs ? recentChangeCount + 1 : 1;
+                substitute = candidate;
+                substituteEndNs = loop.getNowNs() + MIN_SUBSTITUTE_DURATION_NS;
+                links.requestProbes();
+                select(epoch);
+                return;
+            }
         }
     }
 
@@ -108,61 +155,20 @@ final class ReportSourceSelector {
                 link.getProber().requestProbe();
             }
         }
+        if (substitute != null
+                && loop.getNowNs() >= substituteEndNs
+                && isCurrent(router.getCandidates().get(0))) {
+            substitute = null;
+            hasChanged = true;
+        }
         if (hasChanged) {
             select(epoch);
         }
     }
 
-    private long getLagCheckIntervalNs() {
-        return Math.max(
-                MIN_LAG_CHECK_INTERVAL_NS,
-                getSource().getProber().getEstimator().getJitterMarginNs());
-    }
-
-    private void startHedgeIfBehind() {
-        if (!isOnlySourceBehind(expectedSequence)) {
-            watchNewestAck();
-        } else if (decideHedge()) {
-            hedgeLimiter.onHedgeStart();
-            links.requestProbes();
-            hedgeTimer.schedule(HEDGE_DURATION_NS);
-            select(epoch);
-        } else {
-            lagTimer.schedule(getLagCheckIntervalNs());
-        }
-    }
-
-    private boolean decideHedge() {
-        long lagNs = loop.getNowNs() - expectedSinceNs;
-        long silenceNs = Math.min(lagNs, loop.getNowNs() - getSource().getProgressNs());
-        boolean stalled = silenceNs >= getLagCheckIntervalNs();
-        // A source without progress for longer than any round trip has probably failed, so its hedge is not limited.
-        return (stalled && silenceNs > getSource().getProber().getEstimator().getUpperBoundNs())
-                || ((stalled || lagNs >= MAX_LAG_CHECK_COUNT * getLagCheckIntervalNs()) && hedgeLimiter.hasCapacity());
-    }
-
-    private ReplicaLink getSource() {
-        return router.getSources().get(0);
-    }
-
-    private void watchNewestAck() {
-        for (int index = 0; index < links.getLinks().size(); index++) {
-            onAck(links.getLinks().get(index));
-        }
-    }
-
-    private void endHedge() {
-        hedgeLimiter.onHedgeEnd();
-        List<ReplicaLink> sources = router.getSources();
-        if (sources.size() == 2
-                && sources.get(1).getAcknowledgedSequence() > sources.get(0).getAcknowledgedSequence()) {
-            backupPreference++;
-        }
-        select(epoch);
-    }
-
-    private boolean isOnlySourceBehind(long linkSequence) {
-        List<ReplicaLink> sources = router.getSources();
-        return sources.size() == 1 && sources.get(0).getAcknowledgedSequence() < linkSequence;
+    /** Returns whether {@code link} has matched the last answered input about as early as the source. */
+    private boolean isCurrent(ReplicaLink link) {
+        return link.getAcknowledgedSequence() >= answeredSequence
+                && link.getProgressNs() < progressNs + MIN_SILENCE_TIMEOUT_NS;
     }
 }

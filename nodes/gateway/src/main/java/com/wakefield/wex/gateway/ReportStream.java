@@ -43,6 +43,10 @@ final class ReportStream {
         mergerInput = input;
     }
 
+    boolean isMerged() {
+        return mergerInput != null;
+    }
+
     int getHeldCount() {
         return mergerInput == null ? 0 : mergerInput.getHeldCount();
     }

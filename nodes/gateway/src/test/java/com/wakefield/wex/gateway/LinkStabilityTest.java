@@ -25,8 +25,7 @@ class LinkStabilityTest {
                 exchange.getConfig(),
                 node,
                 0,
-                new Directory(exchange.getConfig(), new OrderLimits(gateway.getLoop(), 0)),
-                new HedgeLimiter(1));
+                new Directory(exchange.getConfig(), new OrderLimits(gateway.getLoop(), 0)));
         exchange.waitUntil(partition::hasResponsivePrimary);
         DirectBuffer input = new LoginId(1, 0, 0, 0).encodeInput(login -> {});
         Set<ReplicaLink> usedLinks = new LinkedHashSet<>();

@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.ClusterSettings;
-import com.wakefield.wex.config.ReplyPolicy;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.LoginAcceptedDecoder;
 import com.wakefield.wex.protocol.codec.Reason;
@@ -32,7 +31,6 @@ class MemberLimitsTest {
             2,
             new ClusterSettings(
                     false,
-                    ReplyPolicy.PRIMARY,
                     1L << 30,
                     MAX_OPEN_ORDERS,
                     ClusterSettings.DEFAULTS.maxOpenOrders(),

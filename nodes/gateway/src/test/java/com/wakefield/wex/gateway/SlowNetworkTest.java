@@ -4,7 +4,6 @@ import static com.wakefield.wex.gateway.TestExchange.ACME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.SettingsTable;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.testsupport.SimulatedLink;
@@ -48,18 +47,16 @@ class SlowNetworkTest {
     }
 
     @Test
-    void shouldRefuseOrdersWhileAcknowledgementsRunFarAheadOfReports() {
+    void shouldRefuseOrdersWhileNoReportsArrive() {
         exchange.close();
-        exchange = new TestExchange(
-                2,
-                SettingsTable.replaceValue(TestExchange.createSettings(0), "reply_policy", "both-backups"),
-                GatewayNode.MAX_TOTAL_BUFFERED_BYTES);
+        exchange = TestExchange.createWithAllowanceMs(0);
         TestMember member = exchange.logIn(1);
-        for (NodeConfig backup : exchange.getReplicas(0).subList(1, 3)) {
-            getLink(backup, exchange.getGateway(0)).setBlocked(true);
-        }
+        exchange.getReplicas(0)
+                .forEach(replica -> getLink(replica, exchange.getGateway(0)).setBlocked(true));
 
-        enterOrders(member, 40_000);
+        enterOrders(member, 1_000);
+        getLink(exchange.getPrimary(0), exchange.getGateway(0)).setBlocked(false);
+        enterOrders(member, 39_000);
         exchange.waitForAnswers(member);
 
         // Orders are refused from when the first answer is overdue until the primary becomes the source of reports.

@@ -13,16 +13,18 @@ import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginRenewalInputDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
+import com.wakefield.wex.protocol.codec.RegisterSessionDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.SeenReportDecoder;
 import com.wakefield.wex.protocol.codec.StallStatusEncoder;
+import com.wakefield.wex.protocol.codec.StartLiveReportsDecoder;
+import com.wakefield.wex.protocol.codec.StopLiveReportsDecoder;
 import com.wakefield.wex.protocol.codec.SubscribeReportsDecoder;
 import com.wakefield.wex.protocol.codec.UnsubscribeReportsDecoder;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
-import org.agrona.collections.IntHashSet;
 
 /** A replica's end of one gateway's connection: inputs in; reports, acknowledgements and credit out. */
 final class GatewayLink {
@@ -35,10 +37,8 @@ final class GatewayLink {
     private final Replica<PartitionState> replica;
     private final Connection connection;
     private final long linkId;
-    private final ReportSubscriptions subscriptions;
     private final InputReceiver inputReceiver;
     private final ReportSender reportSender;
-    private final IntHashSet subscribedSessions = new IntHashSet();
     private final LinkAckEncoder ackEncoder = new LinkAckEncoder();
     private final InputTimeDecoder timeDecoder = new InputTimeDecoder();
 
@@ -66,9 +66,8 @@ final class GatewayLink {
         this.replica = replica;
         this.connection = connection;
         this.linkId = linkId;
-        this.subscriptions = subscriptions;
         this.inputReceiver = inputReceiver;
-        this.reportSender = new ReportSender(loop, replica, connection);
+        this.reportSender = new ReportSender(loop, replica, connection, subscriptions);
         this.wakeUpTimer = loop.createTimer(() -> {});
     }
 
@@ -77,8 +76,8 @@ final class GatewayLink {
         return nowNs < activeUntilNs;
     }
 
-    boolean hasSubscriptions() {
-        return !subscribedSessions.isEmpty();
+    ReportSender getReportSender() {
+        return reportSender;
     }
 
     void onFrame(Frame frame) {
@@ -99,8 +98,14 @@ final class GatewayLink {
                 repeatAck();
             }
             case SubscribeReportsDecoder.TEMPLATE_ID -> subscribe(frame.decode(new SubscribeReportsDecoder()));
+            case RegisterSessionDecoder.TEMPLATE_ID ->
+                reportSender.addSession(
+                        checkSession(frame.decode(new RegisterSessionDecoder()).session()));
             case UnsubscribeReportsDecoder.TEMPLATE_ID ->
-                unsubscribe(frame.decode(new UnsubscribeReportsDecoder()).session());
+                reportSender.removeSession(checkSession(
+                        frame.decode(new UnsubscribeReportsDecoder()).session()));
+            case StartLiveReportsDecoder.TEMPLATE_ID -> startLiveReports(frame);
+            case StopLiveReportsDecoder.TEMPLATE_ID -> reportSender.stopReports();
             default -> throw frame.createUnexpectedTypeException();
         }
     }
@@ -117,38 +122,35 @@ final class GatewayLink {
         return workCount;
     }
 
-    void unsubscribeAll() {
-        subscribedSessions.forEachInt(this::stopReports);
-        subscribedSessions.clear();
+    private static int checkSession(int session) {
+        if (session < 1 || session > MarketRules.MAX_SESSION) {
+            throw new ProtocolException("session " + session + " is outside the range 1 to " + MarketRules.MAX_SESSION);
+        }
+        return session;
     }
 
-    /** The rest of this iteration must not count as time on the wire. */
     private void subscribe(SubscribeReportsDecoder request) {
-        int session = request.session();
-        if (session < 1 || session > MarketRules.MAX_SESSION || request.nextReportSequence() < 1) {
+        int session = checkSession(request.session());
+        if (request.nextReportSequence() < 1) {
             throw new ProtocolException(
                     "cannot subscribe to report " + request.nextReportSequence() + " of session " + session);
         }
+        reportSender.addSession(session);
         if (replica.getServingRole() != ReplicaRole.RECOVERING) {
-            if (subscribedSessions.add(session)) {
-                subscriptions.add(session, reportSender);
-            }
-            // The gateway may have ignored the last acknowledgement, which no reports preceded.
             repeatAck();
             reportSender.requestReplay(
                     session, request.nextReportSequence(), request.maxReportCount(), request.segmentCount());
         }
     }
 
-    private void unsubscribe(int session) {
-        if (subscribedSessions.remove(session)) {
-            stopReports(session);
+    private void startLiveReports(Frame request) {
+        if (replica.getServingRole() != ReplicaRole.RECOVERING) {
+            reportSender.startLiveReports(
+                    request.decode(new StartLiveReportsDecoder()).position());
+            connection.appendFrames(request.getBuffer(), request.getOffset(), request.getLength());
+            // The gateway has ignored the last acknowledgement, which no reports preceded.
+            repeatAck();
         }
-    }
-
-    private void stopReports(int session) {
-        reportSender.stopReports(session);
-        subscriptions.remove(session, reportSender);
     }
 
     private void repeatAck() {
@@ -157,7 +159,8 @@ final class GatewayLink {
     }
 
     private void acknowledge(long nowNs, int creditPerMs) {
-        if (connection.isWriteBlocked() || (!hasSubscriptions() && replica.getServingRole() != ReplicaRole.PRIMARY)) {
+        if (connection.isWriteBlocked()
+                || (!reportSender.hasSessions() && replica.getServingRole() != ReplicaRole.PRIMARY)) {
             return;
         }
         long linkSequence = replica.getStateMachine().getLinkSequence(linkId);

@@ -63,7 +63,7 @@ final class LinkServer implements Acceptor {
         gatewayRoutes.applyConfig(config);
         // A pause during a longer sleep would count as a wait of the orders in the sockets and in the backlog.
         loop.enablePauseDetection(() -> forwarderCount > 0 || disconnectMonitor.hasLogins());
-        this.subscriptions = new ReportSubscriptions(new MatchTimer(loop));
+        this.subscriptions = new ReportSubscriptions(replica, new MatchTimer(loop));
     }
 
     /** Returns the journal position up to which reports may have been sent. */
@@ -76,9 +76,9 @@ final class LinkServer implements Acceptor {
     }
 
     void onServingRoleChange() {
-        replica.getStateMachine().setListener(subscriptions);
+        subscriptions.observeStateMachine();
         if (replica.getServingRole() == ReplicaRole.RECOVERING) {
-            gatewayLinks.forEach(GatewayLink::unsubscribeAll);
+            gatewayLinks.forEach(link -> link.getReportSender().stopReports());
         }
         disconnectMonitor.onServingRoleChange();
         gatewayRoutes.onServingRoleChange();
@@ -102,7 +102,7 @@ final class LinkServer implements Acceptor {
             GatewayLink link = gatewayLinks.get(index);
             workCount += link.doWork(nowNs, creditPerMs, stalled);
             activeLinkCount += link.isActive(nowNs) ? 1 : 0;
-            if (link.hasSubscriptions()) {
+            if (link.getReportSender().pollDelivery()) {
                 deliveredPosition = replica.getAppliedPosition();
             }
         }
@@ -163,7 +163,7 @@ final class LinkServer implements Acceptor {
                 follower.onClose(connection, reason, message);
             }
             if (gatewayLink != null) {
-                gatewayLink.unsubscribeAll();
+                gatewayLink.getReportSender().close();
                 gatewayLinks.remove(gatewayLink);
             }
             if (forwarder != null) {

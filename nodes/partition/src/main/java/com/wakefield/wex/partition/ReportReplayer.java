@@ -120,6 +120,14 @@ final class ReportReplayer {
         }
     }
 
+    void cancelAllReplays() {
+        replays.clear();
+        blockedReplays.clear();
+        pacedSessions.clear();
+        unsentRanges.clear();
+        loadingReplay = null;
+    }
+
     /** A session that trades while it replays gets twice its own rate in addition, or it might never catch up. */
     void onLiveReport(int session) {
         if (!pacedSessions.isEmpty() && pacedSessions.contains(session)) {

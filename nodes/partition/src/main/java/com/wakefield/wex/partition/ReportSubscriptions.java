@@ -1,17 +1,43 @@
 package com.wakefield.wex.partition;
 
+import com.wakefield.wex.partition.reports.LiveFrameCache;
+import com.wakefield.wex.partition.reports.SessionFrameEncoder;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.Reports;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.history.StreamHistory;
+import com.wakefield.wex.replication.Replica;
+import org.agrona.DirectBuffer;
 import org.agrona.collections.ArrayUtil;
+import org.jspecify.annotations.Nullable;
 
-/** Passes each live result to the gateway connections that subscribe to its session. */
+/** Passes each live frame to the gateway connections that have registered its session, and caches it for the others. */
 final class ReportSubscriptions implements PartitionState.Listener {
-
+    private final Replica<PartitionState> replica;
     private final SessionTable<ReportSender[]> sendersBySession = new SessionTable<>(() -> new ReportSender[0]);
+    private final SessionFrameEncoder encoder = new SessionFrameEncoder();
     private final MatchTimer matchTimer;
+    private @Nullable PartitionState observedState;
+    private LiveFrameCache cache = new LiveFrameCache(Long.MAX_VALUE);
+    private long entryPosition;
 
-    ReportSubscriptions(MatchTimer matchTimer) {
+    ReportSubscriptions(Replica<PartitionState> replica, MatchTimer matchTimer) {
+        this.replica = replica;
         this.matchTimer = matchTimer;
+    }
+
+    /** Call this on each change of the serving role. A recovery can have replaced the state machine. */
+    void observeStateMachine() {
+        PartitionState state = replica.getStateMachine();
+        if (observedState != state) {
+            observedState = state;
+            cache = new LiveFrameCache(replica.getAppliedPosition());
+            state.setListener(this);
+        }
+    }
+
+    LiveFrameCache getCache() {
+        return cache;
     }
 
     void add(int session, ReportSender sender) {
@@ -22,8 +48,26 @@ final class ReportSubscriptions implements PartitionState.Listener {
         sendersBySession.set(session, ArrayUtil.remove(sendersBySession.get(session), sender));
     }
 
+    /** Returns a frame that is valid until the next status. */
+    Frame encodeStatus(int session, boolean endsReplay) {
+        PartitionState state = replica.getDrainedStateMachine();
+        return encoder.encodeStatus(
+                session,
+                state.getSessionStatus(session),
+                computeHistory(session).size(),
+                replica.getAppliedPosition(),
+                endsReplay);
+    }
+
+    StreamHistory computeHistory(int session) {
+        PartitionState state = replica.getDrainedStateMachine();
+        return state.getStreamHistories()
+                .computeHistory(session, state.getSessionStatus(session).lastReportSequence());
+    }
+
     @Override
     public void onEntryStart() {
+        entryPosition = replica.getAppliedPosition();
         matchTimer.onEntryStart();
     }
 
@@ -35,29 +79,37 @@ final class ReportSubscriptions implements PartitionState.Listener {
     @Override
     public void onReport(ReportDecoder report) {
         matchTimer.onReport(report);
-        for (ReportSender sender : sendersBySession.get(report.session())) {
-            sender.sendLiveReport(report);
+        int session = report.session();
+        DirectBuffer buffer = report.buffer();
+        int offset = report.offset() - Frame.HEADER_LENGTH;
+        int length = Reports.getFrameLength(report);
+        cache.addFrame(entryPosition, session, buffer, offset, length);
+        for (ReportSender sender : sendersBySession.get(session)) {
+            sender.sendLiveReport(session, buffer, offset, length);
         }
     }
 
     @Override
     public void onClockStep(int session, ClockSteps.Step step) {
-        for (ReportSender sender : sendersBySession.get(session)) {
-            sender.sendClockStep(session, step);
-        }
+        publishFrame(session, encoder.encodeClockStep(session, step.stepPosition(), step.reportSequence()));
     }
 
     @Override
     public void onSegments(int session, StreamHistory history, int firstIndex) {
-        for (ReportSender sender : sendersBySession.get(session)) {
-            sender.sendSegments(session, history, firstIndex);
+        for (int index = firstIndex; index < history.size(); index++) {
+            publishFrame(session, encoder.encodeSegment(session, history, index));
         }
     }
 
     @Override
     public void onLogin(int session) {
+        publishFrame(session, encodeStatus(session, false));
+    }
+
+    private void publishFrame(int session, Frame frame) {
+        cache.addFrame(entryPosition, session, frame.getBuffer(), frame.getOffset(), frame.getLength());
         for (ReportSender sender : sendersBySession.get(session)) {
-            sender.sendStatus(session, false);
+            sender.sendLiveFrame(session, frame);
         }
     }
 }

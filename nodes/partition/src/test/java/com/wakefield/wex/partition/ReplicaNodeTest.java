@@ -13,6 +13,7 @@ import com.wakefield.wex.config.NodePlanner;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.config.SettingsTable;
 import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.codec.ReplicaStatusDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportsSkippedDecoder;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
@@ -108,9 +109,9 @@ class ReplicaNodeTest {
                 .containsSubsequence(SessionStatusDecoder.TEMPLATE_ID, ReportDecoder.TEMPLATE_ID);
     }
 
-    /** Until a gap is announced, a gateway that merges sessions assumes that it gets each report of this one. */
+    /** A gateway that merges sessions assumes that live reports have no unannounced gap. */
     @Test
-    void shouldAnnounceAGapWhenItStopsServing() {
+    void shouldEndTheLiveReportsWhenItStopsServing() {
         NodeConfig backup = findReplica(Node.Role.BACKUP);
         TestLink link = connectLink(backup);
         waitUntil(() -> link.getFrameTypes().contains(SessionStatusDecoder.TEMPLATE_ID));
@@ -120,7 +121,13 @@ class ReplicaNodeTest {
                 .forEach(replica -> processes.get(replica).pause());
         simulation.runFor(Duration.ofSeconds(2));
 
-        assertThat(link.getFrameTypes()).contains(ReportsSkippedDecoder.TEMPLATE_ID);
+        assertThat(link.getFrameTypes()).endsWith(ReplicaStatusDecoder.TEMPLATE_ID);
+
+        processes.values().forEach(SimulatedProcess::resume);
+        waitUntilReady();
+        enterOrders(10);
+        simulation.runFor(Duration.ofMillis(100));
+        assertThat(link.getFrameTypes()).doesNotContain(ReportDecoder.TEMPLATE_ID);
     }
 
     @Test

@@ -12,6 +12,7 @@ import com.wakefield.wex.protocol.codec.ReplicaStatusDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.StartLiveReportsEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeReportsEncoder;
 import com.wakefield.wex.protocol.codec.UnsubscribeReportsEncoder;
 import com.wakefield.wex.transport.Connection;
@@ -57,6 +58,7 @@ final class TestLink implements ConnectionHandler {
                 .nextLinkSequence(1)
                 .seenEpoch(0)
                 .seenPosition(0);
+        connection.append(new StartLiveReportsEncoder()).position(Long.MAX_VALUE);
     }
 
     void subscribeReports() {

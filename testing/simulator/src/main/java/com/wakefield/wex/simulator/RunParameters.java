@@ -3,7 +3,6 @@ package com.wakefield.wex.simulator;
 import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.MemberRules;
 import com.wakefield.wex.config.NodeCounts;
-import com.wakefield.wex.config.ReplyPolicy;
 import com.wakefield.wex.config.SettingsTable;
 import com.wakefield.wex.protocol.codec.SelfTradePrevention;
 import com.wakefield.wex.replication.log.LogSizes;
@@ -32,7 +31,6 @@ record RunParameters(
                 new NodeCounts(partitionCount, random.nextInt(1, 4), publisherCount, relaysPerTier),
                 new ClusterSettings(
                         random.nextBoolean(),
-                        Choices.pick(random, List.of(ReplyPolicy.values())),
                         Choices.pick(random, List.of(4_000, 16_000, 64_000, 1 << 30)),
                         Choices.pick(random, List.of(30, 1_000, 1_000)),
                         Choices.pick(random, List.of(100, 100_000, 100_000)),

@@ -35,6 +35,7 @@ import com.wakefield.wex.protocol.codec.OpenLinkEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderRequestEncoder;
 import com.wakefield.wex.protocol.codec.PeerStatusEncoder;
+import com.wakefield.wex.protocol.codec.RegisterSessionEncoder;
 import com.wakefield.wex.protocol.codec.RepairRequestEncoder;
 import com.wakefield.wex.protocol.codec.RepairResponseEncoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
@@ -46,6 +47,7 @@ import com.wakefield.wex.protocol.codec.SegmentRequestEncoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.SnapshotChunkEncoder;
 import com.wakefield.wex.protocol.codec.SnapshotRequestEncoder;
+import com.wakefield.wex.protocol.codec.StartLiveReportsEncoder;
 import com.wakefield.wex.protocol.codec.StreamOpenedEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeBookEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeRejectedEncoder;
@@ -238,6 +240,8 @@ final class SampleMessages {
                                 .request()
                                 .action(Action.CANCEL)
                                 .symbol(SYMBOL)),
+                encode(new RegisterSessionEncoder(), register -> register.session(1)),
+                encode(new StartLiveReportsEncoder(), start -> start.position(1).startNumber(1)),
                 encode(new UnsubscribeReportsEncoder(), unsubscribe -> unsubscribe.session(2)));
     }
 

@@ -61,7 +61,6 @@ abstract class ScriptedScenario {
         NodeCounts counts = new NodeCounts(1, 2, 1, List.of(1));
         ClusterSettings settings = new ClusterSettings(
                 syncBeforeAck,
-                ClusterSettings.DEFAULTS.replyPolicy(),
                 16_000,
                 100_000,
                 ClusterSettings.DEFAULTS.maxOpenOrders(),

@@ -32,7 +32,6 @@ final class PrivateCluster {
                 realConfig.tradingDay(),
                 new ClusterSettings(
                         settings.syncBeforeAck(),
-                        settings.replyPolicy(),
                         Integer.MAX_VALUE,
                         Integer.MAX_VALUE,
                         ClusterSettings.DEFAULTS.maxOpenOrders(),

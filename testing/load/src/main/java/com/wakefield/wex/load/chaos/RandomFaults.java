@@ -4,7 +4,6 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.config.ReplyPolicy;
 import com.wakefield.wex.config.SettingsTable;
 import com.wakefield.wex.load.LoadRun;
 import java.io.IOException;
@@ -57,10 +56,8 @@ final class RandomFaults implements Callable<Void> {
 
     /** Returns a random mode of the cluster, with snapshots frequent enough to matter in a short run. */
     static ClusterSettings chooseSettings(SplittableRandom random) {
-        ReplyPolicy replyPolicy = chooseElement(List.of(ReplyPolicy.values()), random);
-        ClusterSettings settings =
-                SettingsTable.replaceValue(ClusterSettings.DEFAULTS, "reply_policy", replyPolicy.name());
-        settings = SettingsTable.replaceValue(settings, "sync_before_ack", Boolean.toString(random.nextBoolean()));
+        ClusterSettings settings = SettingsTable.replaceValue(
+                ClusterSettings.DEFAULTS, "sync_before_ack", Boolean.toString(random.nextBoolean()));
         return SettingsTable.replaceValue(
                 settings, "snapshot_interval_bytes", Long.toString(1L << random.nextInt(20, 27)));
     }

@@ -1,0 +1,97 @@
+package com.wakefield.wex.partition.reports;
+
+import com.wakefield.wex.protocol.Frame;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The most recent live frames of all sessions, in the journal's order. A gateway that changes its source gets the ones
+ * that it has missed from here, with no replay per session. Each frame has the position at which its entry starts.
+ */
+public final class LiveFrameCache {
+    private static final int CHUNK_LENGTH = 64 * 1024;
+
+    /** About 35,000 reports, which is several times what a gateway misses until it leaves a silent source. */
+    private static final int MAX_CHUNK_COUNT = 64;
+
+    private static final int SESSION_OFFSET = Long.BYTES;
+    private static final int FRAME_OFFSET = SESSION_OFFSET + Integer.BYTES;
+
+    /** Receives a frame, which is valid during the call. */
+    public interface FrameConsumer {
+        void accept(int session, Frame frame);
+    }
+
+    private static final class Chunk {
+        private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[CHUNK_LENGTH]);
+        private int length;
+        private long lastPosition;
+    }
+
+    private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
+    private final long firstPosition;
+    private Chunk newestChunk = new Chunk();
+    private long[] lastPositionsBySession = {};
+    private long cachedPosition;
+
+    /** The caller adds the frames of each entry from {@code firstPosition} on. */
+    public LiveFrameCache(long firstPosition) {
+        this.firstPosition = firstPosition;
+        this.cachedPosition = firstPosition;
+        chunks.add(newestChunk);
+    }
+
+    public void addFrame(long position, int session, DirectBuffer source, int offset, int length) {
+        if (newestChunk.length + FRAME_OFFSET + length > CHUNK_LENGTH) {
+            startChunk();
+        }
+        Chunk chunk = newestChunk;
+        chunk.buffer.putLong(chunk.length, position);
+        chunk.buffer.putInt(chunk.length + SESSION_OFFSET, session);
+        chunk.buffer.putBytes(chunk.length + FRAME_OFFSET, source, offset, length);
+        chunk.length += FRAME_OFFSET + length;
+        chunk.lastPosition = position;
+        if (session >= lastPositionsBySession.length) {
+            lastPositionsBySession = Arrays.copyOf(lastPositionsBySession, 2 * session + 1);
+        }
+        lastPositionsBySession[session] = position;
+    }
+
+    /** Returns whether the cache has every frame from {@code position} on. */
+    public boolean hasAllFramesFrom(long position) {
+        return position >= cachedPosition;
+    }
+
+    /** Returns false only if {@code session} has had no frame from {@code position} on, cached or not. */
+    public boolean mayHaveFramesFrom(long position, int session) {
+        return position < firstPosition
+                || (session < lastPositionsBySession.length && lastPositionsBySession[session] >= position);
+    }
+
+    /** {@code consumer} must not add frames. */
+    public void forEachFrameFrom(long position, FrameConsumer consumer) {
+        Frame frame = new Frame();
+        for (Chunk chunk : chunks) {
+            int endOffset = chunk.lastPosition < position ? 0 : chunk.length;
+            for (int offset = 0; offset < endOffset; offset += FRAME_OFFSET + frame.getLength()) {
+                frame.wrap(chunk.buffer, offset + FRAME_OFFSET);
+                if (chunk.buffer.getLong(offset) >= position) {
+                    consumer.accept(chunk.buffer.getInt(offset + SESSION_OFFSET), frame);
+                }
+            }
+        }
+    }
+
+    private void startChunk() {
+        if (chunks.size() < MAX_CHUNK_COUNT) {
+            newestChunk = new Chunk();
+        } else {
+            newestChunk = chunks.remove();
+            newestChunk.length = 0;
+            cachedPosition = newestChunk.lastPosition + 1;
+        }
+        chunks.add(newestChunk);
+    }
+}
