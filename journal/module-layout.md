@@ -16,3 +16,9 @@ The launcher script adds `lib/testing` for every command but `node`. `Wex` names
 so a node loads none of them.
 
 Two tests drive the tools through the whole command line, and so stay in `cli`.
+
+## One JSON library on a node
+
+Nodes and operator commands had both Jackson jr and Jackson's databind. Writing and reading one record in a new JVM took 101, 147 and 103 ms with jr, and 313, 274 and 298 ms with databind
+(first-tier compiler only, on a loaded machine). Every operator command would pay that difference, the kill switch included, so jr stays and the last two users of databind moved to it.
+The test tools keep databind, in `lib/testing`: their summaries and digests need its naming strategy, converters and access to private fields.

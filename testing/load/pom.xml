@@ -47,6 +47,10 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.wakefield.wex</groupId>
       <artifactId>wex-test-support</artifactId>
       <version>${project.version}</version>

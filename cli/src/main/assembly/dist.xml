@@ -22,6 +22,8 @@
       <excludes>
         <exclude>*:wex-load</exclude>
         <exclude>*:wex-checker</exclude>
+        <exclude>*:jackson-databind</exclude>
+        <exclude>*:jackson-annotations</exclude>
       </excludes>
     </dependencySet>
     <dependencySet>
@@ -30,6 +32,8 @@
       <includes>
         <include>*:wex-load</include>
         <include>*:wex-checker</include>
+        <include>*:jackson-databind</include>
+        <include>*:jackson-annotations</include>
       </includes>
     </dependencySet>
     <!-- Left in their jars, these would be loaded from the temporary directory, which may be mounted noexec. -->

@@ -1,7 +1,6 @@
 package com.wakefield.wex.cli.backup;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.jr.ob.JSON;
 import com.wakefield.wex.cli.output.TextTable;
 import com.wakefield.wex.cli.output.Timestamps;
 import com.wakefield.wex.config.ClusterDay;
@@ -14,12 +13,9 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** backup.json: the day of a backup, and where each of its journals ends. */
-record BackupInfo(int version, String clusterId, int dayCounter, int tradingDay, List<JournalCut> journals) {
+public record BackupInfo(int version, String clusterId, int dayCounter, int tradingDay, List<JournalCut> journals) {
     static final String NAME = "backup.json";
     private static final int VERSION = 1;
-
-    private static final ObjectMapper MAPPER =
-            new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
     BackupInfo(ClusterDay day, List<JournalCut> journals) {
         this(VERSION, day.formatClusterId(), day.dayCounter(), day.tradingDay(), journals);
@@ -28,15 +24,15 @@ record BackupInfo(int version, String clusterId, int dayCounter, int tradingDay,
     /** Reads a file whose checksum has been verified. */
     static BackupInfo read(Path file) throws IOException {
         String text = TextFiles.read(file);
-        int version = MAPPER.readTree(text).path("version").asInt();
-        if (version != VERSION) {
+        Object version = JSON.std.mapFrom(text).get("version");
+        if (!Integer.valueOf(VERSION).equals(version)) {
             throw new InputException(file, "version " + version + " is not supported; expected " + VERSION);
         }
-        return MAPPER.readValue(text, BackupInfo.class);
+        return JSON.std.beanFrom(BackupInfo.class, text);
     }
 
     void write(Path file) throws IOException {
-        TextFiles.write(file, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
+        TextFiles.write(file, JSON.std.with(JSON.Feature.PRETTY_PRINT_OUTPUT).asString(this) + "\n");
     }
 
     void printJournals(PrintWriter output) {
