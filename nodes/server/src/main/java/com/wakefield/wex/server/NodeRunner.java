@@ -25,10 +25,10 @@ import com.wakefield.wex.replication.StartConditions;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.server.cpu.CpuAffinity;
 import com.wakefield.wex.server.cpu.CpuPlan;
+import com.wakefield.wex.server.cpu.ThreadScheduler;
 import com.wakefield.wex.server.monitor.NodeMonitor;
 import com.wakefield.wex.server.site.PassiveNodes;
-import com.wakefield.wex.server.warmup.FeedWarmUp;
-import com.wakefield.wex.server.warmup.OrderPathWarmUp;
+import com.wakefield.wex.server.warmup.NodeWarmUp;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EndpointRedirects;
 import com.wakefield.wex.transport.EventLoop;
@@ -132,12 +132,7 @@ final class NodeRunner {
                 : Optional.empty();
         watchdog.ifPresent(platform::setListenerObserver);
         platform.setSendQueueReader(LinuxSendQueueReader.loadReader());
-        // A node that spins has its own cores. On a shared host, a full warm-up would delay every node's start.
-        if (cpuPlan.spinNs() > 0) {
-            CpuAffinity.runAvoidingClaimedCpus(cpuPlan, () -> warmUp(monitor, matcherExecutor));
-        } else if (startConfig.settings().warmUp() && handlesOrders() && siteRole == SiteFile.Role.ACTIVE) {
-            OrderPathWarmUp.runBriefly(dataDirectory.resolve("warm-up"), startConfig, nodeConfig.kind(), null);
-        }
+        warmUp(monitor, matcherExecutor);
         ManagedNode node = createNode(matcherExecutor);
         OperationRegistry registry = admin.attachLoop(loop, newVersion -> applyVersion(node, newVersion));
         node.setConfigRefresher(callback -> admin.refreshConfig(() -> loop.execute(() -> runUnlessEnded(callback))));
@@ -168,6 +163,7 @@ final class NodeRunner {
         admin.detachLoop();
         earlierSessionJob.cancel();
 
+        ThreadScheduler.restoreDefaults();
         watchdog.ifPresent(PortWatchdog::close);
         httpServices.close();
         fence.closeNode(CLOSE_TIMEOUT, loop, node, matcherExecutor);
@@ -221,30 +217,29 @@ final class NodeRunner {
     }
 
     private void warmUp(NodeMonitor monitor, @Nullable Executor matcherExecutor) {
-        if (startConfig.settings().warmUp()) {
-            Path directory = dataDirectory.resolve("warm-up");
-            NodeKind kind = nodeConfig.kind();
-            if (handlesOrders()) {
-                LOG.info(
-                        "warmed up with {} reports",
-                        OrderPathWarmUp.run(directory, startConfig, kind, matcherExecutor));
-            } else if (FeedWarmUp.wouldExtendOutage(dataDirectory, startConfig, nodeConfig)) {
-                LOG.info("skipping the warm-up, because no other publisher of the partition is running");
-            } else {
-                LOG.info("warmed up with {} books", FeedWarmUp.run(directory, startConfig));
-            }
+        NodeWarmUp warmUp = new NodeWarmUp(startConfig, nodeConfig, dataDirectory, this::openDisk);
+        // A node that spins has its own cores. On a shared host, a full warm-up would delay every node's start.
+        if (cpuPlan.spinNs() > 0) {
+            CpuAffinity.runAvoidingClaimedCpus(cpuPlan, () -> {
+                // The classes that this loads would otherwise invalidate compiled code.
+                monitor.warmUp();
+                if (startConfig.settings().warmUp()) {
+                    warmUp.run(matcherExecutor);
+                }
+            });
+        } else if (startConfig.settings().warmUp() && siteRole == SiteFile.Role.ACTIVE) {
+            warmUp.runBriefly();
         }
-        monitor.warmUp();
     }
 
-    private boolean handlesOrders() {
-        return nodeConfig.kind().isOnOrderPath() || nodeConfig.kind() == NodeKind.FIX_GATEWAY;
+    private Disk openDisk(Path directory) {
+        return fence.guardDisk(new FileSystemDisk(directory, PageCache.loadControl()));
     }
 
     private ManagedNode createNode(@Nullable Executor matcherExecutor) {
         loop.setNodeIdentity(startConfig.getNodeIdentity(nodeConfig));
         loop.loadNativeLibraries();
-        Disk disk = fence.guardDisk(new FileSystemDisk(dataDirectory, PageCache.loadControl()));
+        Disk disk = openDisk(dataDirectory);
         if (siteRole != SiteFile.Role.ACTIVE) {
             return PassiveNodes.createNode(
                     loop, disk, () -> createStartConditions().recordDisk(), () -> version, nodeConfig);
@@ -314,6 +309,10 @@ final class NodeRunner {
         if (matcherExecutor != null) {
             CompletableFuture.runAsync(affinity::pinCurrentThread, matcherExecutor)
                     .join();
+        }
+        if (siteRole == SiteFile.Role.ACTIVE
+                && (nodeConfig.kind().isOnOrderPath() || nodeConfig.kind() == NodeKind.FIX_GATEWAY)) {
+            ThreadScheduler.prioritizeOrderPath();
         }
         return affinity;
     }

@@ -1,14 +1,20 @@
 package com.wakefield.wex.load;
 
+import com.wakefield.wex.client.TradingSession;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.load.feed.SubscriberLoad;
+import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.server.cpu.CpuPlan;
+import com.wakefield.wex.server.warmup.ClassPreloader;
+import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.SystemClock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.HdrHistogram.Histogram;
 import org.agrona.IoUtil;
 
 /**
@@ -20,6 +26,10 @@ final class WarmUp {
 
     /** Takes a second, or three where cores are free. Temporary files go under {@code outputDirectory}. */
     static void run(Path outputDirectory, SenderSettings settings) throws IOException, InterruptedException {
+        if (settings.spin()) {
+            ClassPreloader.initializePackages(
+                    Histogram.class, Symbols.class, EventLoop.class, TradingSession.class, SubscriberLoad.class);
+        }
         Path directory = Files.createTempDirectory(outputDirectory, "warm-up");
         LoadOptions options = LoadOptions.parse(
                 "--output=" + directory, "--profile=surge", "--rate=200000", "--seconds=" + (settings.spin() ? 3 : 1));

@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 
@@ -27,6 +28,10 @@ final class WexProcess {
 
     /** Starts {@code wex commandLine}. The arguments are separated by spaces. */
     WexProcess(Path workingDirectory, String commandLine) {
+        this(workingDirectory, commandLine, Map.of());
+    }
+
+    WexProcess(Path workingDirectory, String commandLine, Map<String, String> environment) {
         this.commandLine = commandLine;
         try {
             outputFile = Files.createTempFile(workingDirectory, "wex", ".out");
@@ -36,6 +41,7 @@ final class WexProcess {
                     .redirectOutput(outputFile.toFile())
                     .redirectError(errorFile.toFile());
             builder.environment().put("WEX_JAVA_OPTS", JAVA_OPTIONS);
+            builder.environment().putAll(environment);
             process = builder.start();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

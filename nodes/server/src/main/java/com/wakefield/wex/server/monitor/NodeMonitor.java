@@ -74,12 +74,18 @@ public final class NodeMonitor {
     }
 
     /**
-     * Initializes the Prometheus library. Its megabyte of state would otherwise lengthen collections during trading.
+     * Formats each page once. Otherwise the first scrape would load classes during trading, and the Prometheus
+     * library's megabyte of state would lengthen collections.
      */
     public void warmUp() {
         Metrics metrics = new Metrics();
         collectProcessMetrics(metrics);
-        formatMetrics(metrics, new StageLatencies());
+        StageLatencies sample = new StageLatencies();
+        sample.record(StageLatencies.Stage.ITERATION, 1);
+        StageLatencies latencies = new StageLatencies();
+        latencies.addAll(sample);
+        formatMetrics(metrics, latencies);
+        LatencySummary.formatTable(LatencySummary.takeSummaries(latencies));
     }
 
     /** Call this on the loop's thread before it runs. Until then, the node is reported as recovering. */

@@ -2,84 +2,81 @@ package com.wakefield.wex.server.warmup;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeCounts;
 import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.fix.FixGatewayNode;
-import com.wakefield.wex.gateway.GatewayNode;
-import com.wakefield.wex.partition.ReplicaNode;
-import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.config.SettingsTable;
 import com.wakefield.wex.transport.Disk;
-import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.Node;
-import com.wakefield.wex.transport.system.FileSystemDisk;
-import com.wakefield.wex.transport.system.LoopbackNetwork;
-import com.wakefield.wex.transport.system.SystemPlatform;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
-import org.agrona.CloseHelper;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the JVM compile the order path before the node starts. It runs a private one-partition exchange in this
- * process, on loopback sockets and temporary files, through bursts, overload, handovers and failovers. Without it, the
- * first seconds of trading, the first surge and the first failover would each run in the interpreter.
+ * process, on loopback sockets and temporary files, through bursts, overload, pauses, snapshots, handovers and
+ * failovers. Without it, the first surge and the first failover would each run in the interpreter. See
+ * journal/warm-up.md.
  */
 public final class OrderPathWarmUp {
-    private static final int ROUND_COUNT = 6;
-    private static final int REQUESTS_PER_ROUND = 50_000;
-    private static final int REQUESTS_PER_HANDOVER = 3_000;
-    private static final long ROUND_TIMEOUT_NS = MILLISECONDS.toNanos(1_000);
     private static final int BRIEF_REPORT_COUNT = 1_000;
-    private static final long BRIEF_TIMEOUT_NS = MILLISECONDS.toNanos(10_000);
+    private static final long BRIEF_TIMEOUT_NS = SECONDS.toNanos(10);
     private static final long BRIEF_IDLE_NS = MICROSECONDS.toNanos(200);
-    private static final LogSizes LOG_SIZES = new LogSizes(2 << 20, 1 << 20);
 
-    /** A FIX request takes several times as long, and the nodes of many shards may be sharing the host's CPUs. */
-    private static final long FIX_ROUND_TIMEOUT_NS = 4 * ROUND_TIMEOUT_NS;
+    /** A restarted replica is missing for this long, and further time compiles little that trading needs. */
+    private static final long TIMEOUT_NS = SECONDS.toNanos(12);
 
-    private static final int FIX_REQUESTS_PER_ROUND = REQUESTS_PER_ROUND / 4;
+    private static final long ROUND_NS = MILLISECONDS.toNanos(500);
+    private static final int FAULT_ROUND_COUNT = 6;
+    private static final int REQUESTS_PER_FAULT = 4_000;
 
-    private final Path directory;
-    private final ClusterConfig config;
-    private final @Nullable Executor matcherExecutor;
-    private final boolean overFix;
-    private final Map<Endpoint, Endpoint> boundEndpoints = new HashMap<>();
-    private final List<RunningNode> nodes = new ArrayList<>();
+    /** Beyond the default deadline of an order, and below an election timeout. */
+    private static final long MAX_PAUSE_NS = MILLISECONDS.toNanos(36);
 
-    private record RunningNode(NodeConfig config, EventLoop loop, Node node) implements AutoCloseable {
-        @Override
-        public void close() {
-            CloseHelper.closeAll(loop, node);
-        }
-    }
+    /** Enough for deep books, and for the compilation of code that one request in a hundred runs. */
+    private static final int MIN_REPORT_COUNT = 500_000;
 
-    private OrderPathWarmUp(
-            Path directory, ClusterConfig realConfig, NodeKind kind, @Nullable Executor matcherExecutor) {
-        this.overFix = kind == NodeKind.FIX_GATEWAY;
-        this.directory = directory;
-        this.matcherExecutor = matcherExecutor;
-        this.config = PrivateCluster.createConfig(realConfig, new NodeCounts(1, 2, 0, List.of(), overFix ? 1 : 0));
+    /** The warm-up ends after a round in which the compilers have run for less than this share of the time. */
+    private static final double MAX_COMPILER_UTILIZATION = 0.2;
+
+    private static final String SNAPSHOT_INTERVAL_BYTES = Integer.toString(1 << 20);
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final PrivateNodes nodes;
+    private final EventLoop clientLoop;
+    private final WarmUpClients clients;
+
+    private OrderPathWarmUp(PrivateNodes nodes, EventLoop clientLoop, WarmUpClients clients) {
+        this.nodes = nodes;
+        this.clientLoop = clientLoop;
+        this.clients = clients;
     }
 
     /**
-     * Blocks for a few seconds. {@code directory} is created and deleted; log output is discarded meanwhile.
+     * Blocks until the compilers have settled, for some seconds. {@code directory} is created and deleted; log output
+     * is discarded meanwhile.
      *
+     * @param diskFactory opens a directory as the real node will
      * @param kind of the node that is starting; for a FIX gateway, the orders go through FIX gateways
      * @return the number of events that the private exchange delivered
      */
     public static long run(
-            Path directory, ClusterConfig realConfig, NodeKind kind, @Nullable Executor matcherExecutor) {
-        OrderPathWarmUp warmUp = new OrderPathWarmUp(directory, realConfig, kind, matcherExecutor);
-        return PrivateCluster.runWithoutLogging(directory, () -> warmUp.runTraffic(warmUp::runRounds));
+            Path directory,
+            Function<Path, Disk> diskFactory,
+            ClusterConfig realConfig,
+            NodeKind kind,
+            @Nullable Executor matcherExecutor) {
+        ClusterConfig config = createConfig(realConfig, kind, kind == NodeKind.REPLICA ? 1 : 0);
+        return runScript(directory, diskFactory, config, matcherExecutor, OrderPathWarmUp::runUntilCompiled);
     }
 
     /**
@@ -87,77 +84,100 @@ public final class OrderPathWarmUp {
      * orders would otherwise wait for that, and exceed the queue limit.
      */
     public static long runBriefly(
-            Path directory, ClusterConfig realConfig, NodeKind kind, @Nullable Executor matcherExecutor) {
-        OrderPathWarmUp warmUp = new OrderPathWarmUp(directory, realConfig, kind, matcherExecutor);
-        return PrivateCluster.runWithoutLogging(directory, () -> warmUp.runTraffic(warmUp::sendFirstRequests));
+            Path directory, Function<Path, Disk> diskFactory, ClusterConfig realConfig, NodeKind kind) {
+        return runScript(
+                directory, diskFactory, createConfig(realConfig, kind, 0), null, OrderPathWarmUp::sendFirstRequests);
     }
 
-    private long runTraffic(BiConsumer<EventLoop, WarmUpClients> script) {
-        try (EventLoop clientLoop = createLoop()) {
-            config.nodes().forEach(node -> nodes.add(startNode(node)));
-            WarmUpClients traffic =
-                    overFix ? new FixWarmUpClients(clientLoop, config) : new WarmUpTraffic(clientLoop, config);
-            script.accept(clientLoop, traffic);
-            return traffic.getReportCount();
-        } finally {
-            CloseHelper.closeAll(nodes);
-        }
+    private static ClusterConfig createConfig(ClusterConfig realConfig, NodeKind kind, int publisherCount) {
+        ClusterConfig config = PrivateCluster.createConfig(
+                realConfig, new NodeCounts(1, 2, publisherCount, List.of(), kind == NodeKind.FIX_GATEWAY ? 1 : 0));
+        return config.withSettings(
+                SettingsTable.replaceValue(config.settings(), "snapshot_interval_bytes", SNAPSHOT_INTERVAL_BYTES));
     }
 
-    private void sendFirstRequests(EventLoop clientLoop, WarmUpClients traffic) {
-        long endNs = clientLoop.getClock().getMonotonicNs() + BRIEF_TIMEOUT_NS;
-        while (traffic.getReportCount() < BRIEF_REPORT_COUNT && clientLoop.getNowNs() < endNs) {
-            traffic.sendBurst();
+    private static long runScript(
+            Path directory,
+            Function<Path, Disk> diskFactory,
+            ClusterConfig config,
+            @Nullable Executor matcherExecutor,
+            Consumer<OrderPathWarmUp> script) {
+        return PrivateCluster.runWithoutLogging(directory, () -> {
+            try (PrivateNodes nodes = new PrivateNodes(
+                            config, name -> diskFactory.apply(directory.resolve(name)), matcherExecutor);
+                    EventLoop clientLoop = nodes.createLoop()) {
+                nodes.startNodes();
+                WarmUpClients clients = config.getNodes(NodeKind.FIX_GATEWAY).isEmpty()
+                        ? new WarmUpTraffic(clientLoop, config)
+                        : new FixWarmUpClients(clientLoop, config);
+                script.accept(new OrderPathWarmUp(nodes, clientLoop, clients));
+                return clients.getReportCount();
+            }
+        });
+    }
+
+    private void sendFirstRequests() {
+        long endNs = getNowNs() + BRIEF_TIMEOUT_NS;
+        while (clients.getReportCount() < BRIEF_REPORT_COUNT && getNowNs() < endNs) {
             // While the nodes wait for an election or a sync, others on this host need the CPU.
-            clientLoop.runOnce(BRIEF_IDLE_NS);
-            runNodes();
+            runIteration(BRIEF_IDLE_NS);
         }
     }
 
-    private void runRounds(EventLoop clientLoop, WarmUpClients traffic) {
-        int requestsPerRound = overFix ? FIX_REQUESTS_PER_ROUND : REQUESTS_PER_ROUND;
-        long roundTimeoutNs = overFix ? FIX_ROUND_TIMEOUT_NS : ROUND_TIMEOUT_NS;
-        for (int round = 0; round < ROUND_COUNT; round++) {
-            nodes.replaceAll(running -> running.node().getRole() == Node.Role.PRIMARY ? restartNode(running) : running);
-            long endNs = clientLoop.getClock().getMonotonicNs() + roundTimeoutNs;
-            int requestCount = 0;
-            int nextHandoverCount = REQUESTS_PER_HANDOVER;
-            while (requestCount < requestsPerRound && clientLoop.getNowNs() < endNs) {
-                requestCount += traffic.sendBurst();
-                if (requestCount >= nextHandoverCount) {
-                    nextHandoverCount += REQUESTS_PER_HANDOVER;
-                    nodes.forEach(running -> running.node().startHandover());
-                }
-                clientLoop.runOnce(0);
-                runNodes();
+    private void runUntilCompiled() {
+        long endNs = getNowNs() + TIMEOUT_NS;
+        sendFirstRequests();
+        for (int round = 0; round < FAULT_ROUND_COUNT; round++) {
+            runRound(round % 3 == 0 ? nodes::startHandovers : this::pauseAnyNode);
+            if (round % 3 == 0) {
+                nodes.restartPrimaries();
+            } else if (round % 3 == 1) {
+                nodes.restartGateways();
+            }
+        }
+        // A publisher's matcher has other listeners, for which the replica's should not be optimized.
+        nodes.stopPublishers();
+        boolean isCompiled = false;
+        while (!isCompiled && getNowNs() < endNs) {
+            long startMs = getCompilationTimeMs();
+            runRound(() -> {});
+            isCompiled = clients.getReportCount() >= MIN_REPORT_COUNT
+                    && getCompilationTimeMs() - startMs < MAX_COMPILER_UTILIZATION * NANOSECONDS.toMillis(ROUND_NS);
+        }
+    }
+
+    private void runRound(Runnable fault) {
+        long endNs = getNowNs() + ROUND_NS;
+        int requestCount = 0;
+        while (getNowNs() < endNs) {
+            requestCount += runIteration(0);
+            if (requestCount >= REQUESTS_PER_FAULT) {
+                requestCount = 0;
+                fault.run();
             }
         }
     }
 
-    private void runNodes() {
-        for (RunningNode running : nodes) {
-            running.loop().runOnce(0);
-        }
+    /** Returns the number of requests sent. */
+    private int runIteration(long maxWaitNs) {
+        int requestCount = clients.sendBurst();
+        clientLoop.runOnce(maxWaitNs);
+        nodes.runOnce(getNowNs());
+        return requestCount;
     }
 
-    private RunningNode restartNode(RunningNode running) {
-        running.close();
-        return startNode(running.config());
+    private void pauseAnyNode() {
+        nodes.pauseAnyNode(random, getNowNs() + random.nextLong(MAX_PAUSE_NS));
     }
 
-    private RunningNode startNode(NodeConfig nodeConfig) {
-        EventLoop loop = createLoop();
-        Disk disk = new FileSystemDisk(directory.resolve(nodeConfig.name()));
-        Node node = switch (nodeConfig.kind()) {
-            case GATEWAY -> new GatewayNode(loop, config, nodeConfig);
-            case FIX_GATEWAY ->
-                new FixGatewayNode(loop, disk, config, nodeConfig, LOG_SIZES, FixGatewayNode.MAX_CL_ORD_ID_COUNT);
-            default -> new ReplicaNode(loop, disk, config, nodeConfig, LOG_SIZES, matcherExecutor);
-        };
-        return new RunningNode(nodeConfig, loop, node);
+    private long getNowNs() {
+        return clientLoop.getClock().getMonotonicNs();
     }
 
-    private EventLoop createLoop() {
-        return new EventLoop(new SystemPlatform(network -> new LoopbackNetwork(network, boundEndpoints)));
+    private static long getCompilationTimeMs() {
+        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+        return compiler == null || !compiler.isCompilationTimeMonitoringSupported()
+                ? 0
+                : compiler.getTotalCompilationTime();
     }
 }

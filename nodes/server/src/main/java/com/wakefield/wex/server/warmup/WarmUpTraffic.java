@@ -30,8 +30,9 @@ final class WarmUpTraffic implements WarmUpClients {
     private static final int ATTRIBUTES_INTERVAL = 16;
     private static final Attributes ATTRIBUTES =
             Attributes.NONE.withCapacity(Capacity.AGENCY).withAccount("warm-up");
-    private static final int RECENT_ORDER_COUNT = 1 << 15;
-    private static final int LEVEL_COUNT = 64;
+    private static final int RECENT_ORDER_COUNT = 1 << 16;
+    private static final int LEVEL_COUNT = 32;
+    private static final int SWEEP_QUANTITY = 10_000;
     private static final int OVERLOAD_BURST_SIZE = 10_000;
     private static final int MAX_UNANSWERED_PER_SESSION = 100;
 
@@ -94,7 +95,7 @@ final class WarmUpTraffic implements WarmUpClients {
         Listing listing = listings.get(random.nextInt(listings.size()));
         long symbol = Symbols.encode(listing.symbol());
         Side side = drawSide();
-        int level = random.nextInt(-2, LEVEL_COUNT);
+        int level = random.nextInt(-4, LEVEL_COUNT);
         int price = listing.getReferenceTickPrice()
                 + (side == Side.BUY ? -level : level) * Prices.getTickSize(listing.referencePrice());
         TimeInForce timeInForce = level < -1 ? TimeInForce.IOC : TimeInForce.DAY;
@@ -112,6 +113,7 @@ final class WarmUpTraffic implements WarmUpClients {
                 session.enter(++orderId, order.symbol(), drawSide(), drawQuantity(), order.price(), TimeInForce.FOK);
             case 3 -> session.enter(order.firstOrderId(), order.symbol(), Side.BUY, 1, order.price(), TimeInForce.DAY);
             case 4 -> session.enter(++orderId, order.symbol(), Side.BUY, 0, order.price(), TimeInForce.DAY);
+            case 5 -> session.enterMarket(++orderId, order.symbol(), drawSide(), SWEEP_QUANTITY, TimeInForce.IOC);
             default -> session.enterMarket(++orderId, order.symbol(), drawSide(), drawQuantity(), TimeInForce.IOC);
         }
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,7 +21,8 @@ class OrderPathWarmUpTest {
                 new ClusterConfig(2027_01_08, ClusterSettings.DEFAULTS, List.of(), List.of(), List.of(), "secret");
         PrintStream log = System.err;
 
-        long reportCount = OrderPathWarmUp.run(dataDirectory.resolve("warm-up"), config, kind, null);
+        long reportCount =
+                OrderPathWarmUp.run(dataDirectory.resolve("warm-up"), FileSystemDisk::new, config, kind, null);
 
         assertThat(reportCount).isPositive();
         assertThat(dataDirectory).isEmptyDirectory();
@@ -33,7 +35,7 @@ class OrderPathWarmUpTest {
         ClusterConfig config =
                 new ClusterConfig(2027_01_08, ClusterSettings.DEFAULTS, List.of(), List.of(), List.of(), "secret");
 
-        assertThat(OrderPathWarmUp.runBriefly(dataDirectory.resolve("warm-up"), config, kind, null))
+        assertThat(OrderPathWarmUp.runBriefly(dataDirectory.resolve("warm-up"), FileSystemDisk::new, config, kind))
                 .isPositive();
         assertThat(dataDirectory).isEmptyDirectory();
     }

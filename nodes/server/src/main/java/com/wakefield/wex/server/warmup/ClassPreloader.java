@@ -1,0 +1,65 @@
+package com.wakefield.wex.server.warmup;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URISyntaxException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Initializes whole packages before their code is compiled. The JVM discards compiled code when it reaches a class that
+ * was uninitialized, or when any thread loads a subclass that overrides a method which the code has inlined.
+ */
+public final class ClassPreloader {
+    private static final Logger LOG = LoggerFactory.getLogger(ClassPreloader.class);
+    private static final String CLASS_SUFFIX = ".class";
+
+    private ClassPreloader() {}
+
+    /** Initializes each class in the packages of {@code anchors}, and in their subpackages of the same JAR file. */
+    public static void initializePackages(Class<?>... anchors) {
+        for (Class<?> anchor : anchors) {
+            for (String name : listClassNames(anchor)) {
+                try {
+                    Class.forName(name, true, anchor.getClassLoader());
+                } catch (ClassNotFoundException | LinkageError e) {
+                    // A class with an optional dependency fails in the same way where it is used.
+                    LOG.debug("cannot initialize {}: {}", name, e.toString());
+                }
+            }
+        }
+    }
+
+    static List<String> listClassNames(Class<?> anchor) {
+        try {
+            Path location = Path.of(
+                    anchor.getProtectionDomain().getCodeSource().getLocation().toURI());
+            if (Files.isDirectory(location)) {
+                return listClassNames(location, anchor.getPackageName());
+            }
+            try (FileSystem jar = FileSystems.newFileSystem(location)) {
+                return listClassNames(jar.getPath("/"), anchor.getPackageName());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot list the classes of " + anchor.getPackageName(), e);
+        } catch (URISyntaxException e) {
+            throw new IllegalStateException("the location of " + anchor.getName() + " is not a path", e);
+        }
+    }
+
+    private static List<String> listClassNames(Path root, String packageName) throws IOException {
+        try (Stream<Path> files = Files.walk(root.resolve(packageName.replace('.', '/')))) {
+            return files.map(file -> root.relativize(file).toString())
+                    .filter(name -> name.endsWith(CLASS_SUFFIX))
+                    .map(name -> name.substring(0, name.length() - CLASS_SUFFIX.length())
+                            .replace('/', '.'))
+                    .toList();
+        }
+    }
+}
