@@ -40,7 +40,7 @@ test=gateway.QueueLimitTest#shouldRefuseAtOnceAtAnIdleGatewayWhileTheEntryOfAnot
 # Cut links
 test=gateway.NetworkCutTest#shouldHandOverToAReachableReplicaWhenNoGatewayReachesThePrimary \
   define_mutation keep-an-unreachable-primary GatewayRoutes \
-  'replica.startHandover(bestHop - 1);' ''
+  'replica.startHandover(bestHop - 1, MOVE);' ''
 
 # Bugs that the simulator has found
 test=partition.ReplicaNodeTest#shouldSendTheSessionsStatusBeforeAReplay \

@@ -52,6 +52,8 @@
       description="The last of the journal; that of the last cold vote; the last of the journal that got that vote."/>
     <field name="hasHistory" id="60" type="BooleanType" sinceVersion="4"
       description="The sender has both logs from the start of the day, without known damage."/>
+    <field name="echoDelayNs" id="35" type="OptionalInt64" sinceVersion="4" description="From the arrival of echoedNs until sentNs."/>
+    <field name="machineDelayNs" id="36" type="OptionalInt64" sinceVersion="4" description="See HealthMeter.java."/>
   </sbe:message>
 
   <sbe:message name="VoteRequest" id="71">

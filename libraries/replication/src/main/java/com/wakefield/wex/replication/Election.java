@@ -1,7 +1,5 @@
 package com.wakefield.wex.replication;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.HandoverVoteDecoder;
@@ -17,6 +15,7 @@ import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.EventRecorder.Kind;
+import com.wakefield.wex.transport.liveness.Timeouts;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -41,9 +40,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Election {
     private static final Logger LOG = LoggerFactory.getLogger(Election.class);
-
-    /** Longer than the delay between two attempts to connect to a peer. */
-    private static final long FIRST_ELECTION_DELAY_NS = MILLISECONDS.toNanos(400);
 
     private final EventLoop loop;
     private final int ownIndex;
@@ -97,7 +93,7 @@ final class Election {
             nextAttemptNs = 0;
             voteDeadlineNs = 0;
         } else if (nowNs >= nextAttemptNs && !isVoteUnderWay()) {
-            nextAttemptNs = nowNs + Peer.HEARTBEAT_INTERVAL_NS;
+            nextAttemptNs = nowNs + Timeouts.DEFAULTS.heartbeatIntervalNs();
             requestPreVotes();
         }
     }
@@ -285,7 +281,8 @@ final class Election {
     /** Lets replica 0 win a day's first election, because a cluster's plan spreads those replicas over its hosts. */
     private boolean defersFirstElection() {
         if (peerSet.getPeers().stream().anyMatch(Peer::hasAnswered)) {
-            firstElectionNs = Math.min(firstElectionNs, loop.getNowNs() + ownIndex * FIRST_ELECTION_DELAY_NS);
+            firstElectionNs =
+                    Math.min(firstElectionNs, loop.getNowNs() + ownIndex * Timeouts.DEFAULTS.settlingTimeNs());
         }
         return state.getEpoch() == 0 && loop.getNowNs() < firstElectionNs;
     }

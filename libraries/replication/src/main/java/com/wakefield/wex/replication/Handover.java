@@ -1,9 +1,17 @@
 package com.wakefield.wex.replication;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.MetricSink;
+import com.wakefield.wex.transport.liveness.ExponentialBackoff;
+import com.wakefield.wex.transport.liveness.HealthMeter;
+import com.wakefield.wex.transport.liveness.Move;
+import com.wakefield.wex.transport.liveness.MoveLog;
+import com.wakefield.wex.transport.liveness.Timeouts;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,53 +23,95 @@ final class Handover {
     private static final Logger LOG = LoggerFactory.getLogger(Handover.class);
     private static final long TIMEOUT_SECONDS = 2;
 
-    /** Consumers retry with a backoff, so they may not yet be connected to a backup that has just started. */
-    private static final long MIN_CONNECTED_NS = MILLISECONDS.toNanos(500);
-
     private static final long MAX_READ_STALL_NS = SECONDS.toNanos(3);
 
     /** Limits the handovers while no replica can read the entries. */
     private static final long STALL_HANDOVER_INTERVAL_NS = SECONDS.toNanos(60);
 
+    private final EventLoop loop;
+    private final ReplicaOptions options;
     private final ReplicaState state;
+    private final PeerSet peerSet;
     private final PrimaryRole primaryRole;
     private final Election election;
     private final Storage<?> storage;
+    private final HealthMeter healthMeter;
+    private final MoveLog moveLog;
+    private final ExponentialBackoff moveBackoff = ExponentialBackoff.createForMoves();
 
     private boolean requested;
     private long deadlineNs;
     private long nextStallHandoverNs;
     private long probePosition;
     private IntPredicate successorFilter = index -> true;
+    private @Nullable Move move;
 
-    Handover(ReplicaState state, PrimaryRole primaryRole, Election election, Storage<?> storage) {
+    Handover(
+            EventLoop loop,
+            ReplicaOptions options,
+            ReplicaState state,
+            PeerSet peerSet,
+            PrimaryRole primaryRole,
+            Election election,
+            Storage<?> storage) {
+        this.loop = loop;
+        this.options = options;
         this.state = state;
+        this.peerSet = peerSet;
         this.primaryRole = primaryRole;
         this.election = election;
         this.storage = storage;
+        this.healthMeter = new HealthMeter(loop, options.getHeartbeatIntervalNs());
+        this.moveLog = new MoveLog(loop);
     }
 
-    /** Has no effect unless this replica is the primary and no handover is under way. */
-    void start(long nowNs) {
-        start(nowNs, index -> true);
+    HealthMeter getHealthMeter() {
+        return healthMeter;
     }
 
-    /** The same, to a backup whose index {@code filter} accepts. */
-    void start(long nowNs, IntPredicate filter) {
+    void collectMetrics(MetricSink sink) {
+        healthMeter.collectMetrics(sink);
+        moveLog.collectMetrics(sink);
+    }
+
+    /**
+     * Hands over to a backup whose index {@code filter} accepts. It has no effect unless this replica is the primary
+     * and no handover is under way. {@code unplannedMove} is null if an operator has asked for it.
+     */
+    void start(IntPredicate filter, @Nullable Move unplannedMove) {
         if (state.isPrimary() && !requested) {
             requested = true;
-            deadlineNs = nowNs + SECONDS.toNanos(TIMEOUT_SECONDS);
+            deadlineNs = loop.getNowNs() + SECONDS.toNanos(TIMEOUT_SECONDS);
             probePosition = 0;
             successorFilter = filter;
+            move = unplannedMove;
+        }
+    }
+
+    /**
+     * Call this at each heartbeat. Hands over to a clearly healthier backup, unless the set tolerates pauses because a
+     * handover disconnects its clients.
+     */
+    void checkHealth() {
+        if (!healthMeter.recordTick(peerSet.getMinRoundTripNs())
+                || !state.isPrimary()
+                || requested
+                || options.pauseToleranceNs() > 0) {
+            return;
+        }
+        Peer healthiest = findHealthiestSuccessor();
+        if (healthiest != null
+                && healthMeter.isClearlySlowerThan(healthiest.getMachineDelayNs())
+                && moveBackoff.tryStartAttempt(loop.getNowNs())) {
+            start(index -> index == healthiest.getIndex(), healthMeter.describeMove(healthiest.getMachineDelayNs()));
         }
     }
 
     /** Hands over if a backup needs entries that this replica cannot read. The other backup may be able to. */
     void startIfReadsStall(long nowNs) {
         if (primaryRole.getReadStallNs(nowNs) > MAX_READ_STALL_NS && nowNs >= nextStallHandoverNs) {
-            LOG.warn("handing over, because the entries that a backup needs cannot be read");
             nextStallHandoverNs = nowNs + STALL_HANDOVER_INTERVAL_NS;
-            start(nowNs);
+            start(index -> true, new Move(Move.Reason.UNREADABLE, "it cannot read the entries that a backup needs"));
         }
     }
 
@@ -78,15 +128,13 @@ final class Handover {
             return 1;
         }
         Peer successor = primaryRole.findCurrentBackup(
-                probePosition,
-                peer -> successorFilter.test(peer.getIndex())
-                        && peer.isAlive(nowNs)
-                        && peer.hasCurrentState()
-                        && !peer.isDraining()
-                        && nowNs - peer.getConnectedNs() >= MIN_CONNECTED_NS);
+                probePosition, peer -> successorFilter.test(peer.getIndex()) && canSucceed(peer));
         if (successor != null && state.isStored()) {
             requested = false;
             election.electSuccessor(successor);
+            if (move != null) {
+                moveLog.recordMove("has handed over to ".concat(successor.toString()), move);
+            }
         } else if (nowNs >= deadlineNs) {
             requested = false;
             LOG.warn(
@@ -95,5 +143,26 @@ final class Handover {
                     TIMEOUT_SECONDS);
         }
         return 0;
+    }
+
+    private @Nullable Peer findHealthiestSuccessor() {
+        Peer healthiest = null;
+        for (int index = 0; index < peerSet.getPeers().size(); index++) {
+            Peer peer = peerSet.getPeers().get(index);
+            if (canSucceed(peer)
+                    && peer.hasRole(ReplicaRole.BACKUP)
+                    && (healthiest == null || peer.getMachineDelayNs() < healthiest.getMachineDelayNs())) {
+                healthiest = peer;
+            }
+        }
+        return healthiest;
+    }
+
+    /** Consumers retry with a backoff, so they may not yet be connected to a backup that has just started. */
+    private boolean canSucceed(Peer peer) {
+        return peer.isAlive(loop.getNowNs())
+                && peer.hasCurrentState()
+                && !peer.isDraining()
+                && loop.getNowNs() - peer.getConnectedNs() >= Timeouts.DEFAULTS.settlingTimeNs();
     }
 }

@@ -1,27 +1,21 @@
 package com.wakefield.wex.replication;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.codec.PeerStatusDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.liveness.FailureDetector;
+import com.wakefield.wex.transport.liveness.HealthMeter;
+import com.wakefield.wex.transport.liveness.Timeouts;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Another replica of the set: the connection to its current process, and the last status received on it. */
 final class Peer {
-    static final long HEARTBEAT_INTERVAL_NS = MILLISECONDS.toNanos(10);
-
-    private static final long MIN_TIMEOUT_NS = MILLISECONDS.toNanos(45);
-    private static final long MAX_DELAY_SAMPLE_NS = MILLISECONDS.toNanos(250);
-    private static final int DELAY_MULTIPLIER = 3;
-
-    /** The peak delay loses 1/128 per heartbeat, so it halves in about a second. */
-    private static final int DELAY_DECAY_DIVISOR = 128;
-
     /** The fields of a PeerStatus message that the protocol acts on. */
     record Status(
             long epoch,
@@ -37,19 +31,28 @@ final class Peer {
 
     private final int index;
     private final ReplicaOptions options;
+    private final FailureDetector failureDetector;
     private @Nullable Connection connection;
     private @Nullable Status status;
     private long lastKnownEndPosition;
     private long remoteSentNs;
     private long echoedNs;
-    private long peakDelayNs;
+    private long remoteSentArrivalNs;
+    private long roundTripNs;
+    private long machineDelayNs = HealthMeter.UNKNOWN_DELAY_NS;
     private long connectedNs;
     private boolean draining;
     private int priority;
 
-    Peer(int index, ReplicaOptions options) {
+    Peer(EventLoop loop, int index, ReplicaOptions options) {
         this.index = index;
         this.options = options;
+        // The timeout only wakes the event loop, which then polls the election.
+        this.failureDetector = new FailureDetector(
+                loop,
+                Timeouts.DEFAULTS.electionTimeoutNs() + options.pauseToleranceNs(),
+                () -> connection == null ? Long.MIN_VALUE : connection.getLastFrameNs(),
+                () -> {});
     }
 
     int getIndex() {
@@ -129,17 +132,32 @@ final class Peer {
     }
 
     long getPeakDelayNs() {
-        return peakDelayNs;
+        return failureDetector.getPeakDelayNs();
+    }
+
+    /** Returns when the status of {@link #getRemoteSentNs} reached this replica's socket. */
+    long getRemoteSentArrivalNs() {
+        return remoteSentArrivalNs;
+    }
+
+    /** Returns the last round trip of a status and its echo, without their waits in either process. */
+    long getRoundTripNs() {
+        return roundTripNs;
+    }
+
+    /** Returns the {@link HealthMeter#getUpperBoundNs} of the last status. */
+    long getMachineDelayNs() {
+        return machineDelayNs;
     }
 
     /** Returns how long this peer may be silent. It follows the recent peak of round trips and scheduling delays. */
     long getTimeoutNs() {
-        return MIN_TIMEOUT_NS + DELAY_MULTIPLIER * peakDelayNs;
+        return failureDetector.getTimeoutNs() - options.pauseToleranceNs();
     }
 
     /** Returns whether messages from this peer are arriving. */
     boolean isAlive(long nowNs) {
-        return hasAnswered() && nowNs - getConnection().getLastFrameNs() < getTimeoutNs() + options.pauseToleranceNs();
+        return hasAnswered() && failureDetector.isAlive(nowNs);
     }
 
     /** Returns when the next message of a peer that {@link #isConnected} should arrive at the latest. */
@@ -159,11 +177,15 @@ final class Peer {
 
     void onStatus(PeerStatusDecoder message, long nowNs) {
         remoteSentNs = message.sentNs();
+        remoteSentArrivalNs = getConnection().getArrivalNs();
         if (message.echoedNs() == 0) {
             return;
         }
         long delayNs = nowNs - (echoedNs == 0 ? message.echoedNs() : echoedNs + 2 * options.getHeartbeatIntervalNs());
-        peakDelayNs = Math.max(Math.min(delayNs, MAX_DELAY_SAMPLE_NS), peakDelayNs - peakDelayNs / DELAY_DECAY_DIVISOR);
+        failureDetector.recordDelay(delayNs);
+        failureDetector.start();
+        roundTripNs = Math.max(0, remoteSentArrivalNs - message.echoedNs() - message.echoDelayNs());
+        machineDelayNs = message.machineDelayNs();
         echoedNs = message.echoedNs();
         priority = message.priority();
         lastKnownEndPosition = message.endPosition();

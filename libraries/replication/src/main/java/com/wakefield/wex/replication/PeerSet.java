@@ -33,7 +33,10 @@ final class PeerSet implements Acceptor {
 
     /** The protocol above the connections. */
     interface Handler {
-        void sendStatus(Connection connection, long echoedNs);
+        /**
+         * {@code echoedNs} is the time in the last status on {@code connection}, which arrived at {@code arrivalNs}.
+         */
+        void sendStatus(Connection connection, long echoedNs, long arrivalNs);
 
         void onFrame(Peer peer, Frame frame);
 
@@ -57,7 +60,7 @@ final class PeerSet implements Acceptor {
         this.handler = handler;
         this.peers = IntStream.range(0, ReplicaOptions.REPLICA_COUNT)
                 .filter(index -> index != options.index())
-                .mapToObj(index -> new Peer(index, options))
+                .mapToObj(index -> new Peer(loop, index, options))
                 .toList();
     }
 
@@ -107,10 +110,21 @@ final class PeerSet implements Acceptor {
                         peer.isAlive(loop.getNowNs()) && !peer.hasRole(ReplicaRole.RECOVERING) && !peer.isDraining());
     }
 
+    /** Returns the round trip to the nearer live peer, which is all that a primary waits for, or 0 without one. */
+    long getMinRoundTripNs() {
+        long minNs = Long.MAX_VALUE;
+        for (int index = 0; index < peers.size(); index++) {
+            if (peers.get(index).isAlive(loop.getNowNs())) {
+                minNs = Math.min(minNs, peers.get(index).getRoundTripNs());
+            }
+        }
+        return minNs == Long.MAX_VALUE ? 0 : minNs;
+    }
+
     void broadcastStatus() {
         for (Peer peer : peers) {
             if (peer.isConnected()) {
-                handler.sendStatus(peer.getConnection(), peer.getRemoteSentNs());
+                sendStatus(peer);
             }
         }
     }
@@ -147,6 +161,10 @@ final class PeerSet implements Acceptor {
         }
     }
 
+    private void sendStatus(Peer peer) {
+        handler.sendStatus(peer.getConnection(), peer.getRemoteSentNs(), peer.getRemoteSentArrivalNs());
+    }
+
     private final class PeerHandler implements ConnectionHandler {
         private final Peer peer;
 
@@ -160,7 +178,7 @@ final class PeerSet implements Acceptor {
                 return;
             }
             connection.prioritize();
-            handler.sendStatus(connection, 0);
+            handler.sendStatus(connection, 0, 0);
         }
 
         @Override
@@ -196,7 +214,7 @@ final class PeerSet implements Acceptor {
                 LOG.info("connected to {}", peer);
                 peer.setConnection(connection);
                 peer.onStatus(status, loop.getNowNs());
-                handler.sendStatus(connection, peer.getRemoteSentNs());
+                sendStatus(peer);
             }
         }
 

@@ -18,6 +18,7 @@ import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
+import com.wakefield.wex.transport.liveness.Move;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -240,6 +241,7 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
                 "has_history",
                 "1 if both logs exist from the start of the day, without known damage.",
                 hasHistory() ? 1 : 0);
+        protocol.getHandover().collectMetrics(sink);
     }
 
     /** Returns a cursor at the entry that starts at {@code position}. Poll it only up to the saved position. */
@@ -313,12 +315,17 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
 
     /** Makes a backup the primary, if this replica is the primary and a backup catches up within two seconds. */
     public void startHandover() {
-        protocol.startHandover(index -> true);
+        protocol.getHandover().start(index -> true, null);
     }
 
     /** Like {@link #startHandover()}, but only to the replica {@code successorIndex}. */
     public void startHandover(int successorIndex) {
-        protocol.startHandover(index -> index == successorIndex);
+        protocol.getHandover().start(index -> index == successorIndex, null);
+    }
+
+    /** Like {@link #startHandover(int)}, and records {@code move} if the handover happens. */
+    public void startHandover(int successorIndex, Move move) {
+        protocol.getHandover().start(index -> index == successorIndex, move);
     }
 
     /** Returns the index of the responding backup with the highest priority, if that exceeds this node's. */

@@ -8,6 +8,7 @@ import com.wakefield.wex.config.Service;
 import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.liveness.Timeouts;
 import java.util.List;
 import java.util.Objects;
 
@@ -77,7 +78,7 @@ public record ReplicaOptions(
 
     /** A set that tolerates long pauses needs fewer heartbeats, which are most of an idle replica's CPU time. */
     long getHeartbeatIntervalNs() {
-        return Math.max(Peer.HEARTBEAT_INTERVAL_NS, pauseToleranceNs / HEARTBEATS_PER_TOLERATED_PAUSE);
+        return Math.max(Timeouts.DEFAULTS.heartbeatIntervalNs(), pauseToleranceNs / HEARTBEATS_PER_TOLERATED_PAUSE);
     }
 
     /** Returns the username of replica {@code replicaIndex} on the links between replicas. */

@@ -26,7 +26,6 @@ import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
-import java.util.function.IntPredicate;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The side of a {@link Replica} that faces its peers: polls the parts of the protocol and routes messages to them. */
@@ -78,7 +77,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
         rollbackDetector = new RollbackDetector(disk, state, storage, this::halt);
         coldElectionGuard = new ColdElectionGuard(loop, state, peerSet, storage, rollbackDetector);
         election = new Election(loop, options.index(), state, peerSet, storage, primaryRole, coldElectionGuard);
-        handover = new Handover(state, primaryRole, election, storage);
+        handover = new Handover(loop, options, state, peerSet, primaryRole, election, storage);
         cleanRestart = new CleanRestart(options.index(), state, peerSet, storage);
         logMaintainer = new LogMaintainer(loop, storage, peerSet.getPeers(), this::getSavedPosition);
         this.listener = listener;
@@ -128,8 +127,8 @@ final class ReplicaProtocol implements PeerSet.Handler {
         primaryRole.sealEntry();
     }
 
-    void startHandover(IntPredicate successorFilter) {
-        handover.start(loop.getNowNs(), successorFilter);
+    Handover getHandover() {
+        return handover;
     }
 
     void startDrain() {
@@ -176,7 +175,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
         }
         rollbackDetector.checkSeenEntries();
         if (draining && state.isPrimary() && peerSet.hasPossibleSuccessor()) {
-            handover.start(nowNs);
+            handover.start(index -> true, null);
         }
         handover.startIfReadsStall(nowNs);
         workCount += handover.poll(nowNs);
@@ -193,7 +192,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
     }
 
     @Override
-    public void sendStatus(Connection connection, long echoedNs) {
+    public void sendStatus(Connection connection, long echoedNs, long arrivalNs) {
         JournalEnd end = storage.getJournalEnd();
         JournalEnd syncedEnd = storage.getReachedEnd(state.isRecovering());
         connection
@@ -216,6 +215,8 @@ final class ReplicaProtocol implements PeerSet.Handler {
                 .priority(computeAnnouncedPriority())
                 .sentNs(loop.getNowNs())
                 .echoedNs(echoedNs)
+                .echoDelayNs(loop.getNowNs() - arrivalNs)
+                .machineDelayNs(handover.getHealthMeter().getUpperBoundNs())
                 .putGenerations(state.getGeneration(0), state.getGeneration(1), state.getGeneration(2));
         rollbackDetector.sendUnconfirmedEntry(connection);
         if (draining) {
@@ -300,6 +301,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
         if (state.isPrimary()) {
             primaryRole.checkBackups(loop.getNowNs());
         }
+        handover.checkHealth();
         divergenceDetector.check(loop.getNowNs());
         peerSet.broadcastStatus();
     }

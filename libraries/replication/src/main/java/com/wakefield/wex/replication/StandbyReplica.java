@@ -71,7 +71,7 @@ public final class StandbyReplica<S extends StateMachine> implements Agent, Auto
         journal = storage.getJournal();
         // This peer never connects, so damage stays until a promotion, and the replica is not ready.
         logMaintainer = new LogMaintainer(
-                loop, storage, List.of(new Peer(options.index(), options)), this::getVerifiedPosition);
+                loop, storage, List.of(new Peer(loop, options.index(), options)), this::getVerifiedPosition);
         try (SegmentFiles files = new SegmentFiles(disk, LogKind.JOURNAL, options.logSizes())) {
             Optional<LogRecord> lastEntry = JournalTail.findLastEntry(files, journal.getEndPosition());
             lastEntryLength = lastEntry.map(LogRecord::getLength).orElse(0);

@@ -171,6 +171,7 @@ class NextDayTest {
         SimulatedDisk root = absentReplica.getDataRoot();
         SimulatedDisk.Image replacement = disk.createImage();
         replicaSet.saveInputs(5);
+        replicaSet.finishBackgroundWork();
         replicas.forEach(TestReplica::crash);
         SimulatedDisk.Image original = disk.createImage();
         long entryCount = countEntries(disk);

@@ -1,9 +1,9 @@
 package com.wakefield.wex.transport;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.transport.liveness.ExponentialBackoff;
+import com.wakefield.wex.transport.liveness.Timeouts;
 import java.util.List;
 
 /**
@@ -11,8 +11,6 @@ import java.util.List;
  * randomized delay that doubles after each pass over the list.
  */
 public final class Connector implements AutoCloseable {
-    private static final long MIN_RETRY_DELAY_NS = MILLISECONDS.toNanos(2);
-    private static final long MAX_RETRY_DELAY_NS = MILLISECONDS.toNanos(250);
     private static final int NO_INDEX = -1;
 
     private final EventLoop loop;
@@ -21,10 +19,10 @@ public final class Connector implements AutoCloseable {
     private final Credentials credentials;
     private final ConnectionHandler handler;
     private final Timer retryTimer;
+    private final ExponentialBackoff backoff = ExponentialBackoff.createForRetries();
     private Connection connection;
     private int endpointIndex;
     private int requestedIndex = NO_INDEX;
-    private long retryDelayNs = MIN_RETRY_DELAY_NS;
     private boolean closed;
 
     /** Starts with the first of {@code endpoints}. {@code handler} gets {@code onClose} for failed attempts too. */
@@ -84,7 +82,7 @@ public final class Connector implements AutoCloseable {
         endpointIndex = requestedIndex == NO_INDEX ? (endpointIndex + 1) % endpoints.size() : requestedIndex;
         requestedIndex = NO_INDEX;
         if (endpointIndex == 0) {
-            retryDelayNs = Math.min(2 * retryDelayNs, MAX_RETRY_DELAY_NS);
+            backoff.increaseDelay();
         }
     }
 
@@ -105,15 +103,15 @@ public final class Connector implements AutoCloseable {
         @Override
         public void onClose(Connection source, DisconnectReason reason, String message) {
             handler.onClose(source, reason, message);
-            if (loop.getNowNs() - openedNs > MAX_RETRY_DELAY_NS) {
-                retryDelayNs = MIN_RETRY_DELAY_NS;
+            if (loop.getNowNs() - openedNs > Timeouts.DEFAULTS.maxRetryDelayNs()) {
+                backoff.resetDelay();
             }
             // A rejected login is not a failure of the endpoint.
             if (reason != DisconnectReason.LOGIN_REJECTED) {
                 selectNextEndpoint();
             }
             if (!closed) {
-                retryTimer.schedule(loop.getRandom().nextLong(retryDelayNs / 2, retryDelayNs));
+                retryTimer.schedule(backoff.drawDelayNs(loop.getRandom()));
             }
         }
     }

@@ -34,6 +34,8 @@ public interface EventRecorder {
         FAILOVER(Cause.UNPLANNED),
         /** A replica has become the primary at the request of the previous one. */
         HANDOVER(Cause.PLANNED),
+        /** A node has moved its role or its sessions to another by itself. */
+        MOVE(Cause.UNPLANNED),
         /** A replica has become a backup. */
         BACKUP(Cause.ROUTINE),
         /** A node has been added to the cluster file, and may have yet to start. */

@@ -20,19 +20,19 @@ import com.wakefield.wex.transport.Connector;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.liveness.Move;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Measures how many partitions this node reaches through its best order gateway. That determines its priority in the
  * shard, and a primary hands over to a backup with a higher one. An outage that all nodes share changes nothing.
  */
 final class ReachabilityMonitor {
-    private static final Logger LOG = LoggerFactory.getLogger(ReachabilityMonitor.class);
+    private static final Move MOVE =
+            new Move(Move.Reason.UNREACHABLE, "that node reaches more partitions, or it cannot read old messages");
     private static final long CHECK_INTERVAL_NS = MILLISECONDS.toNanos(250);
     // Time is counted in checks, so that a pause of this process is not taken for a cut.
     private static final int MAX_SILENT_CHECK_COUNT = 4;
@@ -89,10 +89,7 @@ final class ReachabilityMonitor {
                 : Optional.empty();
         inferiorCheckCount = successor.isPresent() ? inferiorCheckCount + 1 : 0;
         if (successor.isPresent() && inferiorCheckCount % MIN_INFERIOR_CHECK_COUNT == 0) {
-            LOG.warn(
-                    "handing over: a backup reaches more than {} partitions, or this node cannot read old messages",
-                    partitionCount);
-            replica.startHandover(successor.get());
+            replica.startHandover(successor.get(), MOVE);
         }
     }
 

@@ -1,7 +1,5 @@
 package com.wakefield.wex.partition;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeCounts;
 import com.wakefield.wex.config.NodeKind;
@@ -11,27 +9,22 @@ import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
+import com.wakefield.wex.transport.liveness.Move;
+import com.wakefield.wex.transport.liveness.Timeouts;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The connection on which each gateway currently reaches this primary. If more gateways come through one backup than
  * directly, the primary hands over to that backup. Each handover thus increases the number of direct gateways.
  */
 final class GatewayRoutes {
-    private static final Logger LOG = LoggerFactory.getLogger(GatewayRoutes.class);
-
-    private static final long CHECK_INTERVAL_NS = MILLISECONDS.toNanos(50);
+    private static final Move MOVE = new Move(Move.Reason.UNREACHABLE, "more gateways reach that replica");
 
     /** Gateways also try a backup during a mere delay, and return when it ends. */
     private static final int HANDOVER_CHECK_COUNT = 3;
-
-    /** Twice the interval of an idle gateway's probes. */
-    private static final long MAX_SILENCE_NS = MILLISECONDS.toNanos(400);
 
     private static final int DIRECT = 0;
 
@@ -62,7 +55,8 @@ final class GatewayRoutes {
     int countRunningGateways() {
         int count = 0;
         for (Connection connection : currentConnections) {
-            count += loop.getNowNs() - connection.getLastFrameNs() < MAX_SILENCE_NS ? 1 : 0;
+            count +=
+                    loop.getNowNs() - connection.getLastFrameNs() < 2 * Timeouts.DEFAULTS.idleProbeIntervalNs() ? 1 : 0;
         }
         return disconnectMonitor.isAwaitingGateways() ? 0 : count;
     }
@@ -88,7 +82,7 @@ final class GatewayRoutes {
             disconnectMonitor.onAllGatewaysConnected();
         }
         if (openLink.firstHop() != DIRECT && !checkTimer.isScheduled()) {
-            checkTimer.schedule(CHECK_INTERVAL_NS);
+            checkTimer.schedule(Timeouts.DEFAULTS.checkIntervalNs());
         }
     }
 
@@ -111,14 +105,11 @@ final class GatewayRoutes {
             bestHop = countRoutes(firstHop) > countRoutes(bestHop) ? firstHop : bestHop;
         }
         checkCount = bestHop == DIRECT ? 0 : checkCount + 1;
-        if (checkCount == HANDOVER_CHECK_COUNT) {
-            LOG.warn("more gateways reach replica {} than this primary; handing over", bestHop - 1);
-        }
         if (checkCount >= HANDOVER_CHECK_COUNT) {
-            replica.startHandover(bestHop - 1);
+            replica.startHandover(bestHop - 1, MOVE);
         }
         if (countRoutes(DIRECT) < routesByLinkId.size()) {
-            checkTimer.schedule(CHECK_INTERVAL_NS);
+            checkTimer.schedule(Timeouts.DEFAULTS.checkIntervalNs());
         }
     }
 

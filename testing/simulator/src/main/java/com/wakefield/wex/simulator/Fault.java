@@ -17,6 +17,7 @@ enum Fault {
     FULL_DISK(Target.NODE),
     SLOW_DISK(Target.NODE),
     SLOW_WORKERS(Target.NODE),
+    SLOW_MACHINE(Target.NODE),
     GRACEFUL_STOP(Target.NODE),
     DELETED_FILES(Target.REPLICA),
     STALLED_SYNCS(Target.REPLICA),

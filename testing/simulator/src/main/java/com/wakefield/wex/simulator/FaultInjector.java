@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -74,6 +75,7 @@ final class FaultInjector {
             case FAILED_SYNC -> diskFaults.failNextSync((ClusterNode) target);
             case FAILED_ARCHIVE -> diskFaults.failArchive(((ClusterNode) target).getDisk());
             case SLOW_WORKERS -> slowDownWorkers(target.getProcess());
+            case SLOW_MACHINE -> slowDownMachine(target.getProcess());
             case FAILOVER ->
                 getReplicaSet(target).stream()
                         .filter(replica -> replica.hasRole(Node.Role.PRIMARY))
@@ -136,6 +138,7 @@ final class FaultInjector {
                     PAUSE,
                     RESET_CONNECTIONS,
                     SLOW_WORKERS,
+                    SLOW_MACHINE,
                     GRACEFUL_STOP,
                     STANDBY_LOGIN,
                     CANCEL_AND_RECONNECT,
@@ -264,6 +267,12 @@ final class FaultInjector {
     private void slowDownWorkers(SimulatedProcess process) {
         process.setWorkerSlowdown((int) simulation.drawLogUniform(10, 500));
         undoSchedule.add(() -> process.setWorkerSlowdown(1));
+    }
+
+    /** It lasts long enough for a primary to hand over, or for a gateway to give its sessions away. */
+    private void slowDownMachine(SimulatedProcess process) {
+        LongSupplier durationNs = () -> random.nextLong(12 * MILLISECOND_NS, 25 * MILLISECOND_NS);
+        undoSchedule.add(process.startRepeatedPauses(durationNs, durationNs), MILLISECONDS.toNanos(600));
     }
 
     private void replaceMachine(ClusterNode node) {

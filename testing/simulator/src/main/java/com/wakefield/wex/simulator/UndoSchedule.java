@@ -20,8 +20,12 @@ final class UndoSchedule {
     }
 
     void add(Runnable undoAction) {
+        add(undoAction, 0);
+    }
+
+    void add(Runnable undoAction, long extraDurationNs) {
         pendingActions.add(undoAction);
-        simulation.schedule(simulation.drawLogUniform(MIN_DURATION_NS, maxDurationNs), () -> {
+        simulation.schedule(extraDurationNs + simulation.drawLogUniform(MIN_DURATION_NS, maxDurationNs), () -> {
             if (pendingActions.remove(undoAction)) {
                 undoAction.run();
             }

@@ -4,7 +4,9 @@ import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * A process with one {@link EventLoop}. The loop runs only when it has a ready socket, a due timer or remaining work,
@@ -35,6 +37,7 @@ public final class SimulatedProcess {
     private Runnable iterationListener = () -> {};
     private boolean alive = true;
     private boolean paused;
+    private boolean resumesByItself;
     private boolean inIteration;
     private boolean iterationScheduled;
     private long blockedUntilNs;
@@ -154,9 +157,39 @@ public final class SimulatedProcess {
     public void pause() {
         wake();
         paused = true;
+        resumesByItself = false;
+    }
+
+    /**
+     * Alternates between pauses and running, as on an overcommitted host, with durations from {@code pauseNs} and
+     * {@code runNs}. Returns the action that ends it. It leaves a pause by {@link #pause} in place.
+     */
+    public Runnable startRepeatedPauses(LongSupplier pauseNs, LongSupplier runNs) {
+        AtomicBoolean stopped = new AtomicBoolean();
+        repeatPause(pauseNs, runNs, stopped);
+        return () -> stopped.set(true);
+    }
+
+    private void repeatPause(LongSupplier pauseNs, LongSupplier runNs, AtomicBoolean stopped) {
+        simulation.schedule(runNs.getAsLong(), () -> {
+            if (stopped.get() || !alive) {
+                return;
+            }
+            if (!paused) {
+                pause();
+                resumesByItself = true;
+            }
+            simulation.schedule(pauseNs.getAsLong(), () -> {
+                if (resumesByItself) {
+                    resume();
+                }
+                repeatPause(pauseNs, runNs, stopped);
+            });
+        });
     }
 
     public void resume() {
+        resumesByItself = false;
         paused = false;
         suspendedActions.forEach(action -> schedule(drawIterationNs(), action));
         suspendedActions.clear();

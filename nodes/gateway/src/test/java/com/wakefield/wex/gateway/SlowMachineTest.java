@@ -1,0 +1,144 @@
+package com.wakefield.wex.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.gateway.TimedMember.Answer;
+import com.wakefield.wex.testsupport.SimulatedNetwork;
+import com.wakefield.wex.transport.EventRecorder.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Work leaves a machine that is clearly slower than another, and stays put otherwise. */
+class SlowMachineTest {
+    private static final long PAUSE_NS = MILLISECONDS.toNanos(15);
+
+    private enum Slowness {
+        PAUSES,
+        NETWORK_DELAY
+    }
+
+    @AutoClose
+    private final TestExchange exchange = new TestExchange();
+
+    private final TimedMember member = new TimedMember(exchange, 1);
+    private final List<NodeConfig> nodes = Stream.of(NodeKind.REPLICA, NodeKind.GATEWAY)
+            .flatMap(kind -> exchange.getConfig().getNodes(kind).stream())
+            .toList();
+    private final List<String> moves = new ArrayList<>();
+
+    @BeforeEach
+    void recordMoves() {
+        for (NodeConfig node : nodes) {
+            exchange.getProcess(node).getLoop().setEventRecorder((kind, text) -> {
+                if (kind == Kind.MOVE || kind == Kind.FAILOVER) {
+                    moves.add(node.name() + " " + text);
+                }
+            });
+        }
+        exchange.runForMs(2_000);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Slowness.class)
+    void shouldHandOverFromASlowPrimaryOnce(Slowness slowness) {
+        NodeConfig primary = exchange.getPrimary(0);
+        long undisturbedNs = measureP99Ns();
+
+        slowDown(primary, slowness);
+        member.sendOrdersForMs(700);
+
+        assertThat(exchange.getPrimary(0)).isNotEqualTo(primary);
+        assertThat(member.takeAnswers().stream()
+                        .filter(answer -> !answer.isAccepted())
+                        .count())
+                .isLessThan(slowness == Slowness.PAUSES ? 30 : 250);
+        member.sendOrdersForMs(300);
+        member.takeAnswers();
+        assertThat(measureP99Ns()).isLessThan(3 * undisturbedNs);
+        exchange.runForMs(30_000);
+        assertThat(moves).singleElement().asString().startsWith(primary.name() + " has handed over to replica ");
+    }
+
+    @Test
+    void shouldHandOverToTheHealthierBackup() {
+        List<NodeConfig> backups = exchange.getBackups(0);
+        slowDown(backups.get(0), Slowness.PAUSES);
+        slowDown(exchange.getPrimary(0), Slowness.PAUSES);
+
+        member.sendOrdersForMs(2_000);
+
+        assertThat(exchange.getPrimary(0)).isEqualTo(backups.get(1));
+        assertThat(moves).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Slowness.class)
+    void shouldNotMoveBecauseOfSlowBackups(Slowness slowness) {
+        exchange.getBackups(0).forEach(backup -> slowDown(backup, slowness));
+
+        member.sendOrdersForMs(5_000);
+
+        assertThat(moves).isEmpty();
+    }
+
+    @Test
+    void shouldNotMoveAfterOneLongPause() {
+        exchange.pauseNodes(nodes);
+        exchange.runForMs(200);
+        nodes.forEach(node -> {
+            exchange.getProcess(node).resume();
+            exchange.runForMs(1);
+        });
+
+        member.sendOrdersForMs(2_000);
+
+        assertThat(moves).isEmpty();
+    }
+
+    /** Each machine loses {@code pausedPercent} of its time, in pauses of 5 to 15 ms at random times. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3, 10, 30})
+    void shouldNotMoveBetweenEquallyNoisyMachines(int pausedPercent) {
+        RandomGenerator random = exchange.getSimulation().getRandom();
+        double meanRunNs = MILLISECONDS.toNanos(10) * (100.0 - pausedPercent) / pausedPercent;
+        for (NodeConfig node : pausedPercent == 0 ? List.<NodeConfig>of() : nodes) {
+            exchange.getProcess(node).startRepeatedPauses(() -> random.nextLong(PAUSE_NS / 3, PAUSE_NS), () ->
+                    (long) (meanRunNs * (0.1 + 0.9 * random.nextExponential())));
+        }
+
+        for (int orderCount = 0; orderCount < 6_000; orderCount++) {
+            member.sendOrder();
+            exchange.runForMs(20);
+        }
+
+        assertThat(moves).isEmpty();
+    }
+
+    private long measureP99Ns() {
+        member.sendOrdersForMs(2_000);
+        List<Answer> answers = member.takeAnswers();
+        assertThat(answers).allMatch(Answer::isAccepted);
+        return answers.stream().mapToLong(Answer::answerDelayNs).sorted().toArray()[answers.size() * 99 / 100];
+    }
+
+    private void slowDown(NodeConfig node, Slowness slowness) {
+        if (slowness == Slowness.PAUSES) {
+            exchange.getProcess(node).startRepeatedPauses(() -> PAUSE_NS, () -> PAUSE_NS);
+            return;
+        }
+        SimulatedNetwork network = exchange.getSimulation().getNetwork();
+        Stream.concat(Stream.of("member"), nodes.stream().map(NodeConfig::host))
+                .forEach(host -> network.getLink(node.host(), host).setFixedDelayNs(MILLISECONDS.toNanos(20)));
+    }
+}
