@@ -56,6 +56,8 @@
     <field name="machineDelayNs" id="36" type="OptionalInt64" sinceVersion="4" description="See HealthMeter.java."/>
   </sbe:message>
 
+  <sbe:message name="HandoverNotice" id="190" sinceVersion="4" description="From a primary: store the next epoch now."/>
+
   <sbe:message name="VoteRequest" id="71">
     <field name="nonce" id="1" type="int64" description="Also the ID of the history that the election may start."/>
     <field name="epoch" id="2" type="int64" description="The epoch that the candidate would lead."/>

@@ -2,6 +2,7 @@ package com.wakefield.wex.replication;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.wakefield.wex.protocol.codec.HandoverNoticeEncoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
@@ -115,6 +116,13 @@ final class Handover {
         }
     }
 
+    /** Takes the successor's sync out of the time without a primary. */
+    void onNotice(Peer sender) {
+        if (sender.isPrimaryOf(state.getEpoch()) && !state.isRecovering()) {
+            state.storeEpoch(state.getEpoch() + 1);
+        }
+    }
+
     /** Call this when the journal has no open entry. Returns a work count. */
     int poll(long nowNs) {
         requested &= state.isPrimary();
@@ -123,6 +131,11 @@ final class Handover {
         }
         if (probePosition == 0) {
             state.storeEpoch(state.getEpoch() + 1);
+            for (Peer peer : peerSet.getPeers()) {
+                if (successorFilter.test(peer.getIndex()) && canSucceed(peer)) {
+                    peer.getConnection().append(new HandoverNoticeEncoder());
+                }
+            }
             primaryRole.sealEntry();
             probePosition = storage.getJournal().getEndPosition();
             return 1;

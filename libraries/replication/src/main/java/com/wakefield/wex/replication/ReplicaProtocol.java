@@ -13,6 +13,7 @@ import com.wakefield.wex.protocol.codec.FollowRequestDecoder;
 import com.wakefield.wex.protocol.codec.FollowResponseDecoder;
 import com.wakefield.wex.protocol.codec.HaltDecoder;
 import com.wakefield.wex.protocol.codec.HaltEncoder;
+import com.wakefield.wex.protocol.codec.HandoverNoticeDecoder;
 import com.wakefield.wex.protocol.codec.HandoverVoteDecoder;
 import com.wakefield.wex.protocol.codec.PeerStatusDecoder;
 import com.wakefield.wex.protocol.codec.PeerStatusEncoder;
@@ -253,6 +254,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
             case HandoverVoteDecoder.TEMPLATE_ID ->
                 election.onHandoverVote(peer, frame.decode(new HandoverVoteDecoder()));
             case UnconfirmedEntryDecoder.TEMPLATE_ID -> rollbackDetector.onUnconfirmedEntry(frame);
+            case HandoverNoticeDecoder.TEMPLATE_ID -> handover.onNotice(peer);
             case DrainNoticeDecoder.TEMPLATE_ID -> peer.onDrainNotice();
             case FinalStateDecoder.TEMPLATE_ID ->
                 cleanRestart.onFinalState(peer, frame.decode(new FinalStateDecoder()));

@@ -93,12 +93,13 @@ public final class HealthMeter {
         // Linking the + operator at its first use would delay this node by milliseconds.
         return new Move(
                 Move.Reason.SLOW,
-                new StringBuilder("its own delay is ")
-                        .append(NANOSECONDS.toMicros(lowerBoundNs))
-                        .append(" us, against ")
-                        .append(NANOSECONDS.toMicros(otherUpperBoundNs))
-                        .append(" us there")
-                        .toString());
+                String.join(
+                        " ",
+                        "its own delay is",
+                        Long.toString(NANOSECONDS.toMicros(lowerBoundNs)),
+                        "us, against",
+                        Long.toString(NANOSECONDS.toMicros(otherUpperBoundNs)),
+                        "us there"));
     }
 
     public void collectMetrics(MetricSink sink) {
