@@ -1,11 +1,11 @@
 package com.wakefield.wex.transport.liveness;
 
-import java.util.EnumMap;
-import java.util.Map;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.EventRecorder.Kind;
 import com.wakefield.wex.transport.MetricSink;
+import java.util.EnumMap;
 import java.util.Locale;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
