@@ -89,3 +89,11 @@ test=matching.AuctionRulesTest#shouldDoubleTheCollarAfterEachExtension \
 test=matching.AuctionRulesTest#shouldChooseTheHighestPriceWithABuySurplus \
   define_mutation lowest-price-with-a-buy-surplus AuctionPricer \
   'Math.max(highestWithBuySurplus, price)' 'highestWithBuySurplus == NO_PRICE ? price : highestWithBuySurplus'
+
+# Trade breaks
+test=matching.TradeBreakTest#shouldMoveTheCollarBackToTheLastUnbrokenTrade \
+  define_mutation keep-the-price-of-a-broken-trade OrderBook \
+  'tradeBreak.tradeNumber() == getLastTradeNumber()' 'tradeBreak.tradeNumber() == tradeCount'
+test=matching.TradeBreakTest#shouldIgnoreABreakThatPrecedesAnotherInItsLookupButNotInTheJournal \
+  define_mutation apply-an-outdated-break TradeBreaker \
+  'tradeBreak.breakCount() != state.brokenMatchIds.size()' 'false'

@@ -167,8 +167,11 @@
     description="A sent ExecType H. Its other fields are those of the stored fill.">
     <field name="fillIndex" id="1" type="int64" description="In the same store."/>
     <field name="transactNs" id="2" type="int64"/>
-    <field name="order" id="3" type="FixOrder" description="Without the fill. Its status is 0 if the order is no longer held."/>
+    <field name="order" id="3" type="FixOrder" description="Without the fill. If the order is no longer held, it has only the filled totals."/>
     <field name="reason" id="4" type="uint8"/>
+    <field name="execSequence" id="5" type="int64" description="Of an operator's break, like the next two fields."/>
+    <field name="symbolSequence" id="6" type="int64" description="0 for a void fill."/>
+    <field name="partition" id="7" type="uint16"/>
   </sbe:message>
 
   <sbe:message name="FixRestoreInput" id="239" sinceVersion="4"
@@ -190,7 +193,7 @@
   <sbe:message name="FixOrderMessage" id="211" description="A sent execution report, cancel reject or mass cancel report.">
     <field name="transactNs" id="1" type="int64"/>
     <field name="execSequence" id="2" type="int64" description="The reportSequence of an event, or the session's count."/>
-    <field name="symbolSequence" id="3" type="int64" description="0 unless the message reports an event. In a resolved trade cancel, the fill's transactNs."/>
+    <field name="symbolSequence" id="3" type="int64" description="0 unless the message reports an event."/>
     <field name="matchId" id="4" type="int64" description="In a refusal, the tag that caused it, or 0."/>
     <field name="lastQuantity" id="5" type="int32" description="Shares traded, or orders of a mass cancel."/>
     <field name="lastPrice" id="6" type="int32"/>

@@ -112,6 +112,15 @@
     <field name="session" id="4" type="int32"/>
   </sbe:message>
 
+  <sbe:message name="TradeBreakInput" id="144" sinceVersion="4"
+    description="See TradeBreak.java. The payload is the trade's two Report frames.">
+    <field name="tradeNumber" id="1" type="int64"/>
+    <field name="previousTradeNumber" id="2" type="int64"/>
+    <field name="previousPrice" id="3" type="int32"/>
+    <field name="previousQuantity" id="4" type="int32"/>
+    <field name="breakCount" id="5" type="int32"/>
+  </sbe:message>
+
   <sbe:message name="DisconnectInput" id="41" description="Cancels a session's orders, unless it has logged in again.">
     <field name="session" id="1" type="int32"/>
     <field name="loginNumber" id="2" type="int32" description="The login whose grace period has ended."/>

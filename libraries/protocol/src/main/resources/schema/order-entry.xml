@@ -28,6 +28,7 @@
       <validValue name="BUSY">9</validValue>
       <validValue name="UNAVAILABLE">10</validValue>
       <validValue name="NOTICE">11</validValue>
+      <validValue name="BROKEN">12</validValue>
     </enum>
     <enum name="Reason" encodingType="uint8">
       <validValue name="NONE">0</validValue>

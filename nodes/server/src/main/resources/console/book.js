@@ -23,8 +23,7 @@ export class BookPanel {
     this.#event = event;
     if (event.type !== "book" || event.last_price === null) {
       this.#tradeRows = [];
-    } else if (previous?.type !== "book" || (previous.stale && event.trade_count !== previous.trade_count)) {
-      // The times of the trades that the page has missed are unknown.
+    } else if (previous?.type !== "book" || hasUnknownTrades(previous, event)) {
       this.#tradeRows = [
         { time: "earlier", lastPrice: event.last_price, quantity: event.volume, tradeCount: event.trade_count },
       ];
@@ -59,6 +58,16 @@ export class BookPanel {
       createTradeTable(this.#tradeRows),
     ];
   }
+}
+
+/**
+ * @param {BookEvent} previous
+ * @param {BookEvent} book
+ * @returns {boolean} whether the page has missed trades, or a trade has been broken
+ */
+function hasUnknownTrades(previous, book) {
+  const isBroken = book.trade_count < previous.trade_count || book.volume < previous.volume;
+  return isBroken || (previous.stale && book.trade_count !== previous.trade_count);
 }
 
 /**

@@ -28,6 +28,7 @@ import picocli.CommandLine.Command;
             MarketCommands.Resume.class,
             MarketCommands.KillSwitch.class,
             CancelOrderCommand.class,
+            BreakTradeCommand.class,
             SymbolCommands.ListSymbol.class,
             SymbolCommands.RenameSymbol.class,
             SymbolCommands.DelistSymbol.class,

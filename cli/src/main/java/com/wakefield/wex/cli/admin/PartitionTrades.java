@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** One partition's rows of trades.csv. Trades are not stored as such, so this runs a matcher on the journal. */
@@ -34,6 +35,7 @@ final class PartitionTrades implements ReportListener {
     private final NodeConfig replica;
     private final Int2ObjectHashMap<String> memberCells = new Int2ObjectHashMap<>();
     private final OfficialPrices prices = new OfficialPrices();
+    private final LongHashSet brokenMatchIds = new LongHashSet();
     private @Nullable Party firstParty;
     private long lastTimestampNs;
     private String timeCell = "";
@@ -50,27 +52,40 @@ final class PartitionTrades implements ReportListener {
     /** Returns the official prices that follow from the trades. */
     OfficialPrices exportTrades(PartitionStatus status, Duration timeout) {
         long rowCount;
-        try (csv;
-                MatchingEngine engine = new MatchingEngine(this)) {
+        brokenMatchIds.addAll(status.brokenMatchIds());
+        try (csv) {
+            readReports(config, replica, status, timeout, this);
+            rowCount = csv.commit();
+        }
+        if (rowCount != status.countTradeFileRows()) {
+            throw new IllegalStateException("the journal of " + replica.name() + " yields " + rowCount
+                    + " trades, but its matcher has counted " + status.countTradeFileRows());
+        }
+        return prices;
+    }
+
+    /** Passes {@code listener} at least the fills and breaks of the partition of {@code replica}, in their order. */
+    static void readReports(
+            ClusterConfig config,
+            NodeConfig replica,
+            PartitionStatus status,
+            Duration timeout,
+            ReportListener listener) {
+        try (MatchingEngine engine = new MatchingEngine(listener)) {
             RemoteJournal.readEntries(
                     config,
                     replica,
                     status.position(),
                     timeout,
                     entry -> engine.onEntry(entry, (timestampNs, input) -> {}));
-            rowCount = csv.commit();
         }
-        if (rowCount != status.countTrades()) {
-            throw new IllegalStateException("the journal of " + replica.name() + " yields " + rowCount
-                    + " trades, but its matcher has counted " + status.countTrades());
-        }
-        return prices;
     }
 
-    /** The two fills of a trade are consecutive. */
+    /** The two reports of a trade or of a break are consecutive. */
     @Override
     public void onReport(ReportDecoder report) {
-        if (report.reportType() != ReportType.FILLED) {
+        boolean isBreak = report.reportType() == ReportType.BROKEN;
+        if (report.reportType() != ReportType.FILLED && !isBreak) {
             return;
         }
         Party party =
@@ -85,10 +100,12 @@ final class PartitionTrades implements ReportListener {
         csv.addSymbol(report.symbol());
         csv.addNumber(report.symbolSequence());
         csv.addOptionalPrice(report.price());
-        csv.addNumber(report.quantity());
+        csv.addNumber(isBreak ? -report.quantity() : report.quantity());
         Side aggressorSide = isBuy == (report.liquidity() == Liquidity.REMOVED) ? Side.BUY : Side.SELL;
         csv.addSide(report.liquidity() == Liquidity.AUCTION ? Side.NONE : aggressorSide);
-        prices.addTrade(report.symbol(), report.price(), report.quantity());
+        if (!brokenMatchIds.contains(report.matchId())) {
+            prices.addTrade(report.symbol(), report.price(), report.quantity());
+        }
         Party buyer = isBuy ? party : firstParty;
         Party seller = isBuy ? firstParty : party;
         addParty(buyer);

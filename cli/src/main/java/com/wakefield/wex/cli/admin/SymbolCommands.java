@@ -11,6 +11,7 @@ import com.wakefield.wex.config.RenamedSymbolsFile;
 import com.wakefield.wex.config.RenamedSymbolsFile.Rename;
 import com.wakefield.wex.config.SymbolsFile;
 import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
+import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.Prices;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -131,7 +132,7 @@ final class SymbolCommands {
 
     @Command(
             name = "set-reference-price",
-            description = "While the market is closed, sets the price that collars start from, as after a split.")
+            description = "While the market is closed or the symbol is halted, sets the price that collars start from.")
     static final class SetReferencePrice extends AdminSubcommand {
         @Parameters(index = "0", paramLabel = "SYMBOL")
         private String symbol;
@@ -146,7 +147,11 @@ final class SymbolCommands {
         protected void runCommand(AdminClient client) {
             int price = SymbolsFile.parseReferencePrice(priceText);
             MatcherStatuses matchers = MatcherStatuses.readAll(client);
-            matchers.requireClosedMarket("setting a reference price");
+            if (matchers.findSymbol(symbol)
+                    .filter(found -> found.status().status() == MarketStatus.HALTED)
+                    .isEmpty()) {
+                matchers.requireClosedMarket("unless the symbol is halted, setting a reference price");
+            }
             // The file may have this price already, from before the day's trades.
             changeConfig(
                     client,

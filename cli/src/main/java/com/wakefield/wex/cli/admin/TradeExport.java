@@ -52,7 +52,7 @@ final class TradeExport {
         Path file = directory.resolve("trades.csv");
         Path countFile = directory.resolve("trades.count");
         long tradeCount = statusesByPrimary.values().stream()
-                .mapToLong(PartitionStatus::countTrades)
+                .mapToLong(PartitionStatus::countTradeFileRows)
                 .sum();
         // A recovery can replace trades with as many others. It always raises its partition's number.
         Path recoveriesFile = directory.resolve("trades.recoveries");

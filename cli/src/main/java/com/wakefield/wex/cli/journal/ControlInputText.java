@@ -29,11 +29,14 @@ import com.wakefield.wex.protocol.codec.PartitionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.PreOpenInputDecoder;
 import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
 import com.wakefield.wex.protocol.codec.ReferencePriceInputDecoder;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.SessionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.TimerInputDecoder;
+import com.wakefield.wex.protocol.codec.TradeBreakInputDecoder;
 import com.wakefield.wex.protocol.history.History;
+import com.wakefield.wex.protocol.trade.TradeBreak;
 
 /** An input other than an order message as text, with the session and the symbol that it names, or 0. */
 record ControlInputText(int session, long symbol, String text) {
@@ -57,6 +60,10 @@ record ControlInputText(int session, long symbol, String text) {
             }
             case OperatorCancelInputDecoder.TEMPLATE_ID ->
                 describeOperatorCancel(input.decode(new OperatorCancelInputDecoder()));
+            case TradeBreakInputDecoder.TEMPLATE_ID -> {
+                ReportDecoder fill = TradeBreak.decode(input).decodeFills().get(0);
+                yield describeSymbolInput("break-trade", fill.symbol(), " match_id=" + fill.matchId());
+            }
             case DisconnectInputDecoder.TEMPLATE_ID -> {
                 DisconnectInputDecoder login = input.decode(new DisconnectInputDecoder());
                 yield describeSessionInput("disconnect", login.session(), " login_number=" + login.loginNumber());

@@ -85,6 +85,12 @@ public final class BookEventPublisher {
         }
     }
 
+    public void publishBreak(OrderBook book, long matchId) {
+        if (listener != null) {
+            listener.onTradeBroken(book, matchId);
+        }
+    }
+
     public void publishImbalance(OrderBook book, Imbalance imbalance) {
         if (listener != null && imbalance.getType() != AuctionType.NONE) {
             listener.onImbalance(book, imbalance);

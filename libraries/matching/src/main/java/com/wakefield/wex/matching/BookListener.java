@@ -37,6 +37,9 @@ public interface BookListener {
     /** Follows the last trade of an auction. {@code quantity} includes the orders that are not displayed. */
     default void onAuction(OrderBook book, AuctionType type, int price, long quantity, long lastMatchId) {}
 
+    /** For a trade of an auction, this names the whole auction, and {@link #onAuction} repeats any remaining shares. */
+    default void onTradeBroken(OrderBook book, long matchId) {}
+
     /** Comes each second of the journaled time, for each symbol that collects orders or has on-close orders. */
     default void onImbalance(OrderBook book, Imbalance imbalance) {}
 

@@ -1,6 +1,7 @@
 package com.wakefield.wex.matching;
 
 import com.wakefield.wex.matching.auction.AuctionRunner;
+import com.wakefield.wex.matching.trade.TradeBreaker;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LoginFlags;
@@ -34,6 +35,8 @@ import com.wakefield.wex.protocol.codec.SessionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.TimerInputDecoder;
+import com.wakefield.wex.protocol.codec.TradeBreakInputDecoder;
+import com.wakefield.wex.protocol.trade.TradeBreak;
 import java.util.List;
 
 /** Applies the inputs that are not order messages: logins, reference data and operators' commands. */
@@ -43,6 +46,7 @@ final class MarketControl {
     private final OperatorCanceler operatorCanceler;
     private final ReportWriter reports;
     private final StatusControl statuses;
+    private final TradeBreaker tradeBreaker;
     private final AuctionRunner auctions;
     private final TimerInputDecoder timerDecoder = new TimerInputDecoder();
     private final MarkInputDecoder markDecoder = new MarkInputDecoder();
@@ -59,6 +63,7 @@ final class MarketControl {
         this.operatorCanceler = operatorCanceler;
         this.reports = reports;
         statuses = new StatusControl(state, reports, bookEvents);
+        tradeBreaker = new TradeBreaker(state, reports, bookEvents);
         auctions = new AuctionRunner(state, matcher, massCanceler, statuses, bookEvents);
     }
 
@@ -90,6 +95,7 @@ final class MarketControl {
             case KillSwitchInputDecoder.TEMPLATE_ID -> onKillSwitch(input.decode(new KillSwitchInputDecoder()));
             case OperatorCancelInputDecoder.TEMPLATE_ID ->
                 operatorCanceler.applyCancel(input.decode(new OperatorCancelInputDecoder()));
+            case TradeBreakInputDecoder.TEMPLATE_ID -> tradeBreaker.applyBreak(TradeBreak.decode(input));
             case DisconnectInputDecoder.TEMPLATE_ID -> onDisconnect(input.decode(new DisconnectInputDecoder()));
             case AuditInputDecoder.TEMPLATE_ID -> onAudit(input.decode(new AuditInputDecoder()));
             case HistoryInputDecoder.TEMPLATE_ID -> state.startIdRange(reports.getTimestampNs());

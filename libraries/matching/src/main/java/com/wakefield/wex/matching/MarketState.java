@@ -13,6 +13,7 @@ import com.wakefield.wex.matching.book.PriceLevels;
 import com.wakefield.wex.matching.book.PriceTrie;
 import com.wakefield.wex.matching.book.RecordPool;
 import com.wakefield.wex.matching.sweep.SweepDebt;
+import com.wakefield.wex.matching.trade.CrossLog;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.MarketStatus;
@@ -30,6 +31,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.stream.IntStream;
 import org.agrona.BitUtil;
+import org.agrona.collections.LongArrayList;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,8 @@ public final class MarketState implements AutoCloseable {
     public final AuctionSchedule auctions = new AuctionSchedule();
     public final LongHashSet blockedMemberIds = new LongHashSet();
     public final LongHashSet commandIds = new LongHashSet();
+    public final LongArrayList brokenMatchIds = new LongArrayList();
+    public final CrossLog crosses = new CrossLog();
 
     /** The listing indexes of the books that have a collar or are not open. Orders in others skip those checks. */
     final BitSet restrictedBooks = new BitSet();
@@ -77,7 +81,7 @@ public final class MarketState implements AutoCloseable {
     private @Nullable Session[] sessions = new Session[0];
 
     @Nullable
-    OrderBook findBook(long symbol) {
+    public OrderBook findBook(long symbol) {
         int listingIndex = bookTable.findListingIndex(symbol);
         return listingIndex == BookTable.NOT_LISTED ? null : books.get(listingIndex);
     }

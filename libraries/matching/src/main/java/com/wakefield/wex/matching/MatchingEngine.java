@@ -231,6 +231,10 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
         return state.auctions.isPreOpen;
     }
 
+    public List<Long> getBrokenMatchIds() {
+        return List.copyOf(state.brokenMatchIds);
+    }
+
     public List<Long> getBlockedMemberIds() {
         return List.copyOf(state.blockedMemberIds);
     }

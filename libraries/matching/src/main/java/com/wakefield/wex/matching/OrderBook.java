@@ -9,6 +9,7 @@ import com.wakefield.wex.matching.book.PriceLevels;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.auction.HaltReason;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.trade.TradeBreak;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -50,7 +51,15 @@ public final class OrderBook {
     private int lastTradePrice;
     private int lastTradeQuantity;
     private long volume;
+
+    /** Includes the broken trades, so it is also the number of the latest. */
     private long tradeCount;
+
+    private int brokenTradeCount;
+
+    // If the latest trades are broken: the number of the last of them, and that of the last trade before them.
+    private long lastBrokenNumber;
+    private long lastUnbrokenNumber;
 
     OrderBook(PriceLevels levels, RunningAuction runningAuction, long book, int listingIndex, int referencePrice) {
         this.runningAuction = runningAuction;
@@ -76,7 +85,7 @@ public final class OrderBook {
 
     /** Returns the center of the collar: the last trade's price, or the reference price if that is more recent. */
     public int getLastOrReferencePrice() {
-        return tradeCount == referenceTradeCount ? referencePrice : lastTradePrice;
+        return getLastTradeNumber() <= referenceTradeCount ? referencePrice : lastTradePrice;
     }
 
     /** Returns whether the symbol stays closed and refuses orders, whatever the status of the market. */
@@ -156,8 +165,9 @@ public final class OrderBook {
         return volume;
     }
 
+    /** Like the volume and the last trade, this omits broken trades. */
     public long getTradeCount() {
-        return tradeCount;
+        return tradeCount - brokenTradeCount;
     }
 
     /**
@@ -194,6 +204,21 @@ public final class OrderBook {
         tradeCount++;
     }
 
+    public void removeTrade(TradeBreak tradeBreak, int quantity) {
+        volume -= quantity;
+        brokenTradeCount++;
+        if (tradeBreak.tradeNumber() == getLastTradeNumber()) {
+            lastBrokenNumber = tradeCount;
+            lastUnbrokenNumber = tradeBreak.previous().number();
+            lastTradePrice = tradeBreak.previous().price();
+            lastTradeQuantity = tradeBreak.previous().quantity();
+        }
+    }
+
+    private long getLastTradeNumber() {
+        return tradeCount == lastBrokenNumber ? lastUnbrokenNumber : tradeCount;
+    }
+
     /** Makes the book read as empty, so that a view that outlives its engine does not read freed memory. */
     void detach() {
         isDetached = true;
@@ -214,6 +239,22 @@ public final class OrderBook {
         lastTradeQuantity = input.readInt();
         volume = input.readLong();
         tradeCount = input.readLong();
+    }
+
+    public void writeBreakCounters(DataOutput output) throws IOException {
+        output.writeInt(brokenTradeCount);
+        if (brokenTradeCount > 0) {
+            output.writeLong(lastBrokenNumber);
+            output.writeLong(lastUnbrokenNumber);
+        }
+    }
+
+    public void readBreakCounters(DataInput input) throws IOException {
+        brokenTradeCount = input.readInt();
+        if (brokenTradeCount > 0) {
+            lastBrokenNumber = input.readLong();
+            lastUnbrokenNumber = input.readLong();
+        }
     }
 
     /** Receives price levels. */

@@ -10,9 +10,11 @@ import com.wakefield.wex.protocol.Reports;
 import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Liquidity;
 import com.wakefield.wex.protocol.codec.Reason;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
+import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * bounds-checks its buffer for each one.
  */
 public final class ReportWriter {
+    /** The address of no order. */
+    public static final long NO_ORDER = 0;
 
     private static final long ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(byte[].class);
     private static final int FRAME_HEADER = Frame.encodeHeader(ReportEncoder.TEMPLATE_ID, Reports.MIN_FRAME_LENGTH);
@@ -99,6 +103,25 @@ public final class ReportWriter {
         putLong(block + ReportEncoder.matchIdEncodingOffset(), matchId);
         putByte(block + ReportEncoder.liquidityEncodingOffset(), liquidity.value());
         appendAttributes(block, contraSession.contraAttribute, ARRAY_OFFSET, contraSession.contraAttributeLength);
+    }
+
+    /** Reports the break of {@code fill}, with the present state of its order unless {@code openOrder} is none. */
+    public void reportBroken(Session session, long book, ReportDecoder fill, long openOrder) {
+        boolean isOpen = openOrder != NO_ORDER;
+        long block = startReport(ReportType.BROKEN, session);
+        long orderId = isOpen ? Order.getOrderId(openOrder) : fill.orderId();
+        encodeOrder(block, fill.symbol(), orderId, fill.firstOrderId(), fill.sideRaw(), fill.quantity(), fill.price());
+        encodeOutcome(
+                block,
+                Book.getSymbolSequence(book),
+                isOpen ? Order.getExchangeOrderId(openOrder) : fill.exchangeOrderId(),
+                isOpen ? Order.getOpenQuantity(openOrder) : 0);
+        putLong(block + ReportEncoder.previousOrderIdEncodingOffset(), fill.reportSequence());
+        putLong(block + ReportEncoder.matchIdEncodingOffset(), fill.matchId());
+        putByte(block + ReportEncoder.liquidityEncodingOffset(), fill.liquidityRaw());
+        byte[] attributes = Attributes.copyFrom(fill).toByteArray();
+        appendAttributes(
+                block, Arrays.copyOf(attributes, attributes.length + Long.BYTES), ARRAY_OFFSET, attributes.length);
     }
 
     void reportMassCanceled(Session session, MassCancel massCancel) {

@@ -4,6 +4,7 @@ import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.Reports;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
@@ -12,6 +13,7 @@ import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.RequestEncoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.protocol.trade.TradeFinder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -29,7 +31,11 @@ abstract class EngineFixture {
 
     final List<String> bookChanges = new ArrayList<>();
     private final List<String> reports = new ArrayList<>();
-    final MatchingEngine engine = new MatchingEngine(report -> reports.add(describeReport(report)));
+    private final List<ReportDecoder> allReports = new ArrayList<>();
+    final MatchingEngine engine = new MatchingEngine(report -> {
+        reports.add(describeReport(report));
+        allReports.add(Reports.decodeFrame(Reports.copyFrame(report)));
+    });
     final InputWriter inputs = new InputWriter(engine);
 
     @BeforeEach
@@ -116,6 +122,12 @@ abstract class EngineFixture {
         return collectReports(() -> inputs.send(input));
     }
 
+    DirectBuffer encodeBreak(long matchId) {
+        TradeFinder finder = new TradeFinder(matchId, engine.getBrokenMatchIds());
+        allReports.forEach(finder::onReport);
+        return finder.findBreak().orElseThrow().encodeInput();
+    }
+
     List<String> getLevels(Side side) {
         List<String> levels = new ArrayList<>();
         engine.findBook(ACME)
@@ -135,7 +147,7 @@ abstract class EngineFixture {
 
     private static String describeReport(ReportDecoder report) {
         String details = switch (report.reportType()) {
-            case ACCEPTED, REPLACED, CANCELED, FILLED ->
+            case ACCEPTED, REPLACED, CANCELED, FILLED, BROKEN ->
                 " " + describeTerms(report.quantity(), report.price()) + " leaves=" + report.leavesQuantity();
             case MASS_CANCELED -> " count=" + report.quantity();
             default -> "";
@@ -153,6 +165,11 @@ abstract class EngineFixture {
         public void onStatusChanged(OrderBook book) {
             bookChanges.add(
                     Symbols.decode(book.getSymbol()) + " " + book.getStatus() + " at " + book.getSymbolSequence());
+        }
+
+        @Override
+        public void onTradeBroken(OrderBook book, long matchId) {
+            bookChanges.add("broken match=" + matchId);
         }
 
         @Override

@@ -28,6 +28,7 @@ import com.wakefield.wex.protocol.codec.RequestEncoder;
 import com.wakefield.wex.protocol.codec.SelfTradePrevention;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.protocol.trade.TradeBreak;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -143,6 +144,10 @@ final class RandomJournal {
         } else {
             writeOrderInput(chooseAction());
         }
+    }
+
+    void writeBreak(TradeBreak tradeBreak) {
+        inputs.send(tradeBreak.encodeInput());
     }
 
     void writeMark() {

@@ -2,6 +2,7 @@ package com.wakefield.wex.matching;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.checker.reference.RandomBreaks;
 import com.wakefield.wex.checker.reference.ReferenceBook;
 import com.wakefield.wex.checker.reference.ReferenceExchange;
 import com.wakefield.wex.matching.prefetch.RequestPrefetcher;
@@ -12,11 +13,15 @@ import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.packing.OrderPacker;
+import com.wakefield.wex.protocol.trade.TradeBreak;
 import java.io.IOException;
 import java.nio.ByteOrder;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -59,6 +64,37 @@ class ReferenceEquivalenceTest {
             journal.enableAuctions();
             for (int index = 0; index < INPUT_COUNT / 2; index++) {
                 journal.writeInput();
+                if (random.nextInt(comparison.engine.needsAuctionStep() ? 30 : 200) == 0) {
+                    comparison.restoreFromSnapshot();
+                    comparison.compareBooks();
+                }
+            }
+            comparison.compareBooks();
+        }
+    }
+
+    @Property(tries = 150, seed = "20270113", shrinking = ShrinkingMode.OFF)
+    void shouldReportTheSameBytesAsTheReferenceWithTradeBreaks(@ForAll long seed) throws IOException {
+        compareMarket(seed, journal -> {});
+    }
+
+    /** Some breaks are delayed, so that later trades, breaks and auctions precede them. */
+    private static void compareMarket(long seed, Consumer<RandomJournal> enableFeatures) throws IOException {
+        SplittableRandom random = new SplittableRandom(seed);
+        try (Comparison comparison = new Comparison()) {
+            RandomJournal journal = new RandomJournal(random, comparison, random.nextBoolean());
+            journal.enableAuctions();
+            enableFeatures.accept(journal);
+            Queue<TradeBreak> delayedBreaks = new ArrayDeque<>();
+            for (int index = 0; index < INPUT_COUNT / 2; index++) {
+                journal.writeInput();
+                if (random.nextInt(60) == 0) {
+                    comparison.trades.drawBreak(random).ifPresent(delayedBreaks::add);
+                }
+                if (!delayedBreaks.isEmpty() && random.nextInt(10) == 0) {
+                    journal.writeBreak(delayedBreaks.remove());
+                    comparison.compareBooks();
+                }
                 if (random.nextInt(comparison.engine.needsAuctionStep() ? 30 : 200) == 0) {
                     comparison.restoreFromSnapshot();
                     comparison.compareBooks();
@@ -159,7 +195,11 @@ class ReferenceEquivalenceTest {
         private final List<ReportCopy> engineReports = new ArrayList<>();
         private final List<ReportCopy> restoredReports = new ArrayList<>();
         private final ReferenceExchange reference = new ReferenceExchange(ReportCopy.createRecorder(expectedReports));
-        private final MatchingEngine engine = new MatchingEngine(ReportCopy.createRecorder(engineReports));
+        private final RandomBreaks trades = new RandomBreaks();
+        private final MatchingEngine engine = new MatchingEngine(report -> {
+            trades.onReport(report);
+            ReportCopy.createRecorder(engineReports).onReport(report);
+        });
         private final BookMirror mirror = new BookMirror();
         private MatchingEngine restored = new MatchingEngine(ReportCopy.createRecorder(restoredReports));
 

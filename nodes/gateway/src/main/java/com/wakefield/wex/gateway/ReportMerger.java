@@ -289,7 +289,7 @@ public final class ReportMerger {
             UnsafeBuffer copy = new UnsafeBuffer(new byte[frame.getLength()]);
             copy.putBytes(0, frame.getBuffer(), frame.getOffset(), frame.getLength());
             long symbolSequence = switch (frame.decode(decoder).reportType()) {
-                case ACCEPTED, REPLACED, CANCELED, FILLED -> decoder.symbolSequence();
+                case ACCEPTED, REPLACED, CANCELED, FILLED, BROKEN -> decoder.symbolSequence();
                 default -> 0;
             };
             HeldReport report = new HeldReport(

@@ -24,6 +24,7 @@ import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.ReservedCommandIds;
+import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
@@ -110,6 +111,12 @@ final class CommandService {
                 MarketOperations.CANCEL_ORDERS,
                 (operator, request) -> executeCommand(
                         operator, request.command(), List.of(request.cancel().encodeInput())));
+        registry.registerAsync(
+                MarketOperations.BREAK_TRADE,
+                (operator, request) -> executeCommand(
+                        operator,
+                        request.command(),
+                        List.of(request.tradeBreak().encodeInput())));
         orderFinder.registerOperations(registry);
         registry.register(
                 DeliveryOperations.READ_STREAM_ENDS, (operator, request) -> readStreamEnds(request.sessions()));
@@ -231,10 +238,19 @@ final class CommandService {
         }
         boolean needsClosedMarket = command.commandId() == ReservedCommandIds.END_OF_DAY
                 || command.marketCommands().stream()
-                        .anyMatch(marketCommand -> marketCommand.action() == MarketCommand.Action.SET_REFERENCE_PRICE);
+                        .anyMatch(marketCommand -> setsPriceOfUnhaltedSymbol(marketCommand, engine));
         if (needsClosedMarket && engine.getMarketStatus() != MarketStatus.CLOSED) {
             throw new OperationException("the market is not closed");
         }
+    }
+
+    private static boolean setsPriceOfUnhaltedSymbol(MarketCommand command, MatchingEngine engine) {
+        if (command.action() != MarketCommand.Action.SET_REFERENCE_PRICE) {
+            return false;
+        }
+        return engine.getBooks().stream()
+                .anyMatch(book -> book.getStatus() != MarketStatus.HALTED
+                        && Symbols.decode(book.getSymbol()).equals(command.target()));
     }
 
     private static Queue<DirectBuffer> encodeInputs(
@@ -324,6 +340,7 @@ final class CommandService {
                 engine.needsAuctionStep(),
                 engine.hasCommand(ReservedCommandIds.END_OF_DAY),
                 engine.getBlockedMemberIds(),
+                engine.getBrokenMatchIds(),
                 symbols,
                 sessions);
     }

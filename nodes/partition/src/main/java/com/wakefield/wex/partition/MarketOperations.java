@@ -10,6 +10,7 @@ import com.wakefield.wex.protocol.OperatorCancel;
 import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.auction.HaltReason;
+import com.wakefield.wex.protocol.trade.TradeBreak;
 import java.util.List;
 
 /** What operators ask of a partition. Only its primary answers. */
@@ -21,6 +22,10 @@ public final class MarketOperations {
     /** Like {@link #EXECUTE}, for a command that cancels orders. */
     public static final Operation<CancelCommand, Outcome> CANCEL_ORDERS =
             new Operation<>("cancel-orders", CancelCommand.class, Outcome.class);
+
+    /** Like {@link #EXECUTE}. Only {@link PartitionStatus#brokenMatchIds} tells whether it had an effect. */
+    public static final Operation<BreakCommand, Outcome> BREAK_TRADE =
+            new Operation<>("break-trade", BreakCommand.class, Outcome.class);
 
     public static final Operation<Empty, PartitionStatus> READ_STATUS =
             new Operation<>("read-market-status", Empty.class, PartitionStatus.class);
@@ -58,6 +63,9 @@ public final class MarketOperations {
     /** {@code cancel} is journaled before the audit record of {@code command}. */
     public record CancelCommand(Command command, OperatorCancel cancel) {}
 
+    /** Like {@link CancelCommand}. */
+    public record BreakCommand(Command command, TradeBreak tradeBreak) {}
+
     /**
      * The result of a journaled command.
      *
@@ -84,10 +92,16 @@ public final class MarketOperations {
             boolean auctionDue,
             boolean ended,
             List<Long> blockedMemberIds,
+            List<Long> brokenMatchIds,
             List<SymbolStatus> symbols,
             List<SessionStatus> sessions) {
         public long countTrades() {
             return symbols.stream().mapToLong(SymbolStatus::tradeCount).sum();
+        }
+
+        /** A broken trade and its break have a row each. */
+        public long countTradeFileRows() {
+            return countTrades() + 2L * brokenMatchIds.size();
         }
 
         public long countListedSymbols() {

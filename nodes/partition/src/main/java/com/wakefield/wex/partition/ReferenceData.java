@@ -176,7 +176,7 @@ public record ReferenceData(ClusterConfig config, int partition, Map<Integer, Se
             String price = Prices.format(book.referencePrice());
             differences.add(new Difference(
                     describeValues("reference price", listing, price, Prices.format(listing.referencePrice())),
-                    Constraint.CLOSED_MARKET,
+                    book.status() == MarketStatus.HALTED ? Constraint.NONE : Constraint.CLOSED_MARKET,
                     List.of(priceInput)));
         }
         if (listing.collarBasisPoints() != book.collarBasisPoints()) {

@@ -70,7 +70,7 @@ final class EventReplay {
         }
         replays.forEach(replay -> findings.addViolations(replay.getViolations()));
         findings.addOmission(
-                "symbols with cancels by self-trade prevention, a collar or the sweep limit, whose matching needs the journals",
+                "symbols with cancels by self-trade prevention, a collar or the sweep limit, or a trade break, whose matching needs the journals",
                 replays.stream().filter(SymbolReplay::needsJournal).count());
         findings.addOmission(
                 "matching of reports that follow an event outside these histories",

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * reference book can execute the inputs in the order of their symbol sequences, up to the first one that is missing.
  *
  * <p>Histories hold neither the members of sessions nor the limits, so a symbol is checked only up to the first input
- * whose matching self-trade prevention, a collar or the sweep limit has changed.
+ * whose matching self-trade prevention, a collar or the sweep limit has changed, or the first trade break.
  */
 final class SymbolReplay {
     private static final Set<Reason> PROTECTION_REASONS =
@@ -61,7 +61,7 @@ final class SymbolReplay {
     /** Adds a received event. {@code terms} are those of the request that it answers. */
     void addEvent(ReportDecoder report, RequestTerms terms) {
         SymbolEvent event = SymbolEvent.fromReport(report);
-        if (PROTECTION_REASONS.contains(event.reason())) {
+        if (PROTECTION_REASONS.contains(event.reason()) || event.type() == ReportType.BROKEN) {
             firstProtectionSequence = Math.min(firstProtectionSequence, event.symbolSequence());
         }
         if (diverged) {

@@ -39,6 +39,10 @@ final class AuctionDay {
     }
 
     void sendRandomCommand() {
+        if (random.nextInt(4) == 0) {
+            breakRandomTrade();
+            return;
+        }
         String target = random.nextInt(4) == 0
                 ? ""
                 : Choices.pick(random, cluster.getListings()).symbol();
@@ -53,6 +57,26 @@ final class AuctionDay {
                     case 9 -> List.of(resumption);
                     default -> List.of(halt, resumption);
                 });
+    }
+
+    private void breakRandomTrade() {
+        int partition = random.nextInt(cluster.getMonitors().size());
+        cluster.getMonitor(partition)
+                .getExpectedResults()
+                .getTrades()
+                .drawBreak(random)
+                .ifPresent(tradeBreak -> {
+                    MarketOperations.BreakCommand request =
+                            new MarketOperations.BreakCommand(createCommand(List.of()), tradeBreak);
+                    for (ClusterNode replica : cluster.getNodes(NodeKind.REPLICA, partition)) {
+                        replica.runOnNode(node -> PartitionOperator.tryExecute(
+                                (ManagedNode) node, MarketOperations.BREAK_TRADE, request));
+                    }
+                });
+    }
+
+    private MarketOperations.Command createCommand(List<MarketCommand> commands) {
+        return new MarketOperations.Command(++lastCommandId, cluster.getDay().tradingDay(), "auction", 0, commands);
     }
 
     /** Collects enough crossing orders for an auction of many steps, which an open then starts. */
@@ -70,11 +94,11 @@ final class AuctionDay {
 
     /** Sends {@code commands} to every replica, without waiting. */
     void sendCommands(List<MarketCommand> commands) {
-        MarketOperations.Command command =
-                new MarketOperations.Command(++lastCommandId, cluster.getDay().tradingDay(), "auction", 0, commands);
+        MarketOperations.Command command = createCommand(commands);
         RunLog.trace("simulator", command);
         for (ClusterNode replica : cluster.getNodes(NodeKind.REPLICA)) {
-            replica.runOnNode(node -> PartitionOperator.tryExecute((ManagedNode) node, command));
+            replica.runOnNode(
+                    node -> PartitionOperator.tryExecute((ManagedNode) node, MarketOperations.EXECUTE, command));
         }
     }
 

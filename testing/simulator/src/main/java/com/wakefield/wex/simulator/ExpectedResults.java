@@ -1,5 +1,6 @@
 package com.wakefield.wex.simulator;
 
+import com.wakefield.wex.checker.reference.RandomBreaks;
 import com.wakefield.wex.checker.reference.ReferenceBook;
 import com.wakefield.wex.checker.reference.ReferenceExchange;
 import com.wakefield.wex.protocol.Frame;
@@ -26,6 +27,7 @@ final class ExpectedResults {
     private final Set<OrderKey> effectiveOrders = new HashSet<>();
     private final Set<OrderKey> busyOrders = new HashSet<>();
 
+    private final RandomBreaks trades = new RandomBreaks();
     private long continuousTradeCount;
     private long auctionVolume;
     private long lastEpoch;
@@ -47,6 +49,10 @@ final class ExpectedResults {
     long getSymbolSequence(long symbol) {
         ReferenceBook book = exchange.findBook(symbol);
         return book == null ? 0 : book.getSymbolSequence();
+    }
+
+    RandomBreaks getTrades() {
+        return trades;
     }
 
     long getContinuousTradeCount() {
@@ -80,9 +86,14 @@ final class ExpectedResults {
 
     private void onExpectedReport(ReportDecoder report) {
         lastReportSequencesBySession.put(report.session(), report.reportSequence());
-        continuousTradeCount += report.liquidity() == Liquidity.ADDED ? 1 : 0;
+        trades.onReport(report);
+        int sign = report.reportType() == ReportType.BROKEN ? -1 : 1;
+        if (sign < 0) {
+            RunLog.count("market: broken fill");
+        }
+        continuousTradeCount += report.liquidity() == Liquidity.ADDED ? sign : 0;
         if (report.liquidity() == Liquidity.AUCTION && report.side() == Side.BUY) {
-            auctionVolume += report.quantity();
+            auctionVolume += (long) sign * report.quantity();
             RunLog.count("auction: trade");
         }
         if (exchange.findDeferredCancel() != null) {

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.random.RandomGenerator;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Reads one partition's ITCH feed over and over, from random publishers and sequence numbers. A sequence number must
@@ -29,12 +30,15 @@ final class ItchReader extends SupervisedProcess {
     private static final byte ORDER_EXECUTED_MESSAGE = 'E';
 
     private static final byte CROSS_TRADE_MESSAGE = 'Q';
-    private static final int CROSS_SHARES_OFFSET = 12;
+    private static final byte BROKEN_TRADE_MESSAGE = 'B';
+    private static final int FIRST_FIELD_OFFSET = 12;
+    private static final int CROSS_MATCH_ID_OFFSET = 32;
 
     private final SimulatedCluster cluster;
     private final int partition;
     private final Credentials credentials;
     private final List<byte[]> packets = new ArrayList<>();
+    private final Long2LongHashMap crossSharesByMatchId = new Long2LongHashMap(0);
     private long executionCount;
     private long crossVolume;
 
@@ -76,12 +80,26 @@ final class ItchReader extends SupervisedProcess {
     private void onSequencedPacket(int index, byte[] packet) {
         if (index == packets.size()) {
             packets.add(packet);
-            executionCount += packet[1] == ORDER_EXECUTED_MESSAGE ? 1 : 0;
-            crossVolume +=
-                    packet[1] == CROSS_TRADE_MESSAGE ? ByteBuffer.wrap(packet).getLong(CROSS_SHARES_OFFSET) : 0;
+            countTrades(ByteBuffer.wrap(packet));
         } else if (!Arrays.equals(packets.get(index), packet)) {
             throw new AssertionError(
                     getName() + " received two different messages with sequence number " + (index + 1));
+        }
+    }
+
+    private void countTrades(ByteBuffer packet) {
+        switch (packet.get(1)) {
+            case ORDER_EXECUTED_MESSAGE -> executionCount++;
+            case CROSS_TRADE_MESSAGE -> {
+                crossVolume += packet.getLong(FIRST_FIELD_OFFSET);
+                crossSharesByMatchId.put(packet.getLong(CROSS_MATCH_ID_OFFSET), packet.getLong(FIRST_FIELD_OFFSET));
+            }
+            case BROKEN_TRADE_MESSAGE -> {
+                long crossShares = crossSharesByMatchId.remove(packet.getLong(FIRST_FIELD_OFFSET));
+                crossVolume -= crossShares;
+                executionCount -= crossShares == 0 ? 1 : 0;
+            }
+            default -> {}
         }
     }
 

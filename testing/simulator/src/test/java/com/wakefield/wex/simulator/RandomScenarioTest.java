@@ -40,7 +40,11 @@ class RandomScenarioTest {
                 .as("failures by seed; reproduce one with testing/simulator/simulate --auctions --trace --seed SEED")
                 .isEmpty();
         assertThat(campaign.getCountsByEvent().keySet())
-                .contains("auction: trade", "auction: deferred cancel", "auction: continued after a failover");
+                .contains(
+                        "auction: trade",
+                        "auction: deferred cancel",
+                        "auction: continued after a failover",
+                        "market: broken fill");
     }
 
     @ParameterizedTest

@@ -17,8 +17,11 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import quickfix.ConfigError;
+import quickfix.field.ExecID;
+import quickfix.field.ExecRefID;
 import quickfix.field.ExecType;
 import quickfix.field.LastPx;
+import quickfix.field.SecondaryExecID;
 import quickfix.field.Side;
 import quickfix.field.Symbol;
 import quickfix.field.TimeInForce;
@@ -61,6 +64,7 @@ class AuctionDayIT extends SystemTestBase {
 
             reopenAfterAHalt();
             listNewIssue();
+            long brokenMatchId = breakTrade(buyer);
 
             sendBuy(buyer, "close", 30, TimeInForce.AT_THE_CLOSE);
             enterOrder("sell 30 OLDCO 9.80 --time-in-force on-close");
@@ -81,18 +85,23 @@ class AuctionDayIT extends SystemTestBase {
                     .startsWith("state H IPO1", "state Q IPO1")
                     .contains("cross H 10@210000");
             WexProcess.waitUntil(
-                    "two fills",
-                    () -> buyer.listValues(ExecType.TRADE, LastPx.FIELD).size() == 2);
-            assertThat(buyer.listValues(ExecType.TRADE, LastPx.FIELD)).containsExactly("9.90", "9.80");
-            assertThat(buyer.listValues(ExecType.TRADE, TradingSessionSubID.FIELD))
-                    .containsOnly("AUCTION");
+                    "three fills",
+                    () -> buyer.listValues(ExecType.TRADE, LastPx.FIELD).size() == 3);
+            assertThat(itch.getBrokenMatchNumbers()).containsExactly(brokenMatchId);
+            assertThat(buyer.listValues(ExecType.TRADE, LastPx.FIELD)).containsExactly("9.90", "9.90", "9.80");
+            assertThat(buyer.getReports())
+                    .flatMap(report -> report.getOptionalString(TradingSessionSubID.FIELD).stream()
+                            .toList())
+                    .containsExactly("AUCTION", "AUCTION");
             assertThat(buyer.getRejectsAndResets()).isEmpty();
         }
         verifyFiles(config.tradingDay());
     }
 
     private void reopenAfterAHalt() {
+        startWex("admin set-reference-price --dir D OLDCO 9.90").expectFailure("needs a closed market");
         runWex("admin halt --dir D OLDCO --reason news-pending");
+        runWex("admin set-reference-price --dir D OLDCO 9.90");
         runWex("admin resume --dir D OLDCO --auction-in 3600");
         enterOrder("buy 50 OLDCO market");
         assertThat(runWex("book OLDCO --dir D")).contains("reopening", "halt reason news-pending");
@@ -110,6 +119,23 @@ class AuctionDayIT extends SystemTestBase {
         reopenAtOnce("NEWCO");
     }
 
+    private long breakTrade(QuickFixMember buyer) {
+        sendBuy(buyer, "broken", 20, TimeInForce.DAY);
+        WexProcess.waitUntil(
+                "a fill", () -> buyer.listValues(ExecType.TRADE, LastPx.FIELD).size() == 2);
+        String matchId = buyer.listValues(ExecType.TRADE, SecondaryExecID.FIELD).get(1);
+        runWex("admin break-trade --dir D " + matchId);
+        runWex("admin break-trade --dir D " + matchId);
+        startWex("admin break-trade --dir D 999999000").expectFailure("no trade of the current trading day");
+        WexProcess.waitUntil(
+                "the break",
+                () -> !buyer.listValues(ExecType.TRADE_CANCEL, ExecRefID.FIELD).isEmpty());
+        assertThat(buyer.listValues(ExecType.TRADE_CANCEL, ExecRefID.FIELD))
+                .containsExactly(buyer.listValues(ExecType.TRADE, ExecID.FIELD).get(1));
+        assertThat(runWex("order reports --dir D --session 6")).contains("broken session=6");
+        return Long.parseLong(matchId);
+    }
+
     /** Shortens a collection whose length has kept the test independent of this machine's speed. */
     private void reopenAtOnce(String symbol) {
         runWex("admin halt --dir D " + symbol);
@@ -122,7 +148,9 @@ class AuctionDayIT extends SystemTestBase {
         Path directory = workingDirectory.resolve("D/days/" + tradingDay);
         assertThat(Files.readAllLines(directory.resolve("prices.csv")))
                 .contains("OLDCO,9.90,9.90,9.80,9.80,180,3", "NEWCO,21.00,21.00,21.00,21.00,10,1");
-        assertThat(Files.readString(directory.resolve("trades.csv"))).containsPattern(",OLDCO,\\d+,9.80,30,,auction,");
+        assertThat(Files.readString(directory.resolve("trades.csv")))
+                .containsPattern(",OLDCO,\\d+,9.80,30,,auction,")
+                .containsPattern(",OLDCO,\\d+,9.90,-20,buy,auction,");
         assertThat(runWex("check O --dir D")).contains("Result: clean");
         runWex("cluster start --dir D");
         runWex("admin next-day --dir D "

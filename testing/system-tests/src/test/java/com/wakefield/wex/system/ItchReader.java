@@ -33,6 +33,7 @@ final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable 
     private final ITCH50Parser parser = new ITCH50Parser(createListener(this::applyMessage));
     private final Map<Long, Order> orders = new LinkedHashMap<>();
     private final Set<Long> matchNumbers = new HashSet<>();
+    private final List<Long> brokenMatchNumbers = new ArrayList<>();
     private final List<String> auctionEvents = new ArrayList<>();
     private SoupBinTCPClient client;
     private String session = "";
@@ -118,6 +119,10 @@ final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable 
         return matchNumbers;
     }
 
+    List<Long> getBrokenMatchNumbers() {
+        return brokenMatchNumbers;
+    }
+
     /** Returns the trading actions, imbalances and cross trades of {@code symbol}. */
     List<String> listAuctionEvents(String symbol) {
         return auctionEvents.stream()
@@ -196,6 +201,8 @@ final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable 
         } else if (message instanceof ITCH50.OrderExecutedWithPrice executed) {
             reduceOrder(executed.orderReferenceNumber, executed.executedShares);
             assertThat(executed.printable).isEqualTo((byte) 'N');
+        } else if (message instanceof ITCH50.BrokenTrade broken) {
+            brokenMatchNumbers.add(broken.matchNumber);
         } else if (message instanceof ITCH50.OrderCancel cancel) {
             reduceOrder(cancel.orderReferenceNumber, cancel.canceledShares);
         } else if (message instanceof ITCH50.OrderDelete delete) {

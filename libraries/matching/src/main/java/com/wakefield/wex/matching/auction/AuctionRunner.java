@@ -166,6 +166,7 @@ public final class AuctionRunner {
         running.remainingQuantity -=
                 trades.executeAuctionTrade(book, buys.findFirstOrder(true), sells.findFirstOrder(true), running.price);
         if (running.remainingQuantity == 0) {
+            state.crosses.addCross(book, running.type, running.quantity, state.getLastMatchId());
             bookEvents.publishAuction(book, running.type, running.price, running.quantity, state.getLastMatchId());
         }
     }

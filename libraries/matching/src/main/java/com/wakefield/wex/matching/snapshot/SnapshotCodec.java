@@ -30,7 +30,8 @@ public final class SnapshotCodec {
                 new Entry(3, new LimitsSection(state)),
                 new Entry(5, new RecoverySection(state)),
                 new Entry(5, new AuctionsSection(state)),
-                new Entry(5, new MemberNamesSection(state)));
+                new Entry(5, new MemberNamesSection(state)),
+                new Entry(5, new TradeBreaksSection(state)));
     }
 
     public void write(DataOutput output) throws IOException {

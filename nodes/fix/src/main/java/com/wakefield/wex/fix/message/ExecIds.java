@@ -23,16 +23,16 @@ public final class ExecIds {
         return partition | (hasTimeSuffix ? TIME_SUFFIX_FLAG : 0);
     }
 
-    public static int getPartition(FixOrderMessageDecoder stored) {
-        return stored.partition() & ~TIME_SUFFIX_FLAG;
-    }
-
     /** Returns an event's ExecID without any time suffix. */
     public static String formatPrefix(int session, int partition, long reportSequence) {
         return session + "-" + partition + "-" + reportSequence;
     }
 
-    /** For a trade cancel, this adds the ExecID of its fill. */
+    /** Returns the partition in {@code encodedPartition}, a result of {@link #encodePartition}. */
+    public static int decodePartition(int encodedPartition) {
+        return encodedPartition & ~TIME_SUFFIX_FLAG;
+    }
+
     static void addField(MessageWriter writer, int tag, FixOrderMessageDecoder stored) {
         if (stored.subtype() == ExecTypeValues.OrderStatus) {
             writer.addInteger(tag, 0);
@@ -42,13 +42,11 @@ public final class ExecIds {
         if (stored.symbolSequence() == 0) {
             writer.appendChar('G');
         } else {
-            writer.appendInteger(getPartition(stored));
+            writer.appendInteger(decodePartition(stored.partition()));
         }
         writer.appendChar('-').appendInteger(stored.execSequence());
         if ((stored.partition() & TIME_SUFFIX_FLAG) != 0) {
-            long eventNs =
-                    stored.subtype() == ExecTypeValues.TradeCancel ? stored.symbolSequence() : stored.transactNs();
-            writer.appendChar('-').appendInteger(NANOSECONDS.toMicros(eventNs) % TIME_SUFFIX_PERIOD_US);
+            writer.appendChar('-').appendInteger(NANOSECONDS.toMicros(stored.transactNs()) % TIME_SUFFIX_PERIOD_US);
         }
     }
 }

@@ -9,6 +9,7 @@ import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.fix.dictionary.FieldDefinition;
 import com.wakefield.wex.fix.dictionary.FixDictionary;
+import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.attribute.AttributeDecoder;
@@ -95,10 +96,10 @@ final class OrderMessageFormatter {
     private void addExecutionReport(FixOrderMessageDecoder stored, FixOrderDecoder order) {
         char execType = (char) stored.subtype();
         boolean isTradeCancel = execType == ExecTypeValues.TradeCancel;
-        ExecIds.addField(writer, FIX44Tags.ExecID, stored);
         if (isTradeCancel) {
-            writer.appendString("-H");
-            ExecIds.addField(writer, FIX44Tags.ExecRefID, stored);
+            addTradeCancelIds(stored);
+        } else {
+            ExecIds.addField(writer, FIX44Tags.ExecID, stored);
         }
         writer.addChar(FIX44Tags.ExecType, execType);
         addOrder(order);
@@ -117,7 +118,22 @@ final class OrderMessageFormatter {
                 && (execType == ExecTypeValues.Rejected || execType == ExecTypeValues.OrderStatus)) {
             writer.addInteger(FIX44Tags.OrdRejReason, ReasonFields.getOrdRejReason(stored.reason()));
         }
-        addUnlessZero(WexTags.SYMBOL_SEQUENCE, isTradeCancel ? 0 : stored.symbolSequence());
+        addUnlessZero(WexTags.SYMBOL_SEQUENCE, stored.symbolSequence());
+    }
+
+    /** The frame of a resolved trade cancel is followed by that of its fill. Only a break is an event of its own. */
+    private void addTradeCancelIds(FixOrderMessageDecoder cancel) {
+        int frameOffset = cancel.offset() - Frame.HEADER_LENGTH;
+        FixOrderMessageDecoder fill = new Frame()
+                .wrap(cancel.buffer(), frameOffset + Frame.readLength(cancel.buffer(), frameOffset))
+                .decode(new FixOrderMessageDecoder());
+        if (cancel.symbolSequence() == 0) {
+            ExecIds.addField(writer, FIX44Tags.ExecID, fill);
+            writer.appendString("-H");
+        } else {
+            ExecIds.addField(writer, FIX44Tags.ExecID, cancel);
+        }
+        ExecIds.addField(writer, FIX44Tags.ExecRefID, fill);
     }
 
     private void addOrder(FixOrderDecoder order) {

@@ -32,7 +32,7 @@ final class EventIndex {
         }
     }
 
-    /** Adds a recovery notice, which has caused the messages from its News to {@code lastIndex}. */
+    /** Adds a recovery notice or a break, which has caused the messages from {@code newsIndex} to {@code lastIndex}. */
     void addNotice(int partition, long reportSequence, long newsIndex, long lastIndex) {
         appendEntry(partition, reportSequence, newsIndex);
         lastIndexesByNewsIndex.put(newsIndex, lastIndex);

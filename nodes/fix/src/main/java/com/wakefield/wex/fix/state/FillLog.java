@@ -1,13 +1,20 @@
 package com.wakefield.wex.fix.state;
 
 import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportType;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 
-/** The fills that a session has stored today and that still stand, for each native stream in its order. */
+/**
+ * The fills that a session has stored today and that no recovery has voided, for each native stream in its order. A
+ * break is a fill with a negative quantity.
+ */
 final class FillLog {
     private static final int ENTRY_LENGTH = 4;
 
@@ -15,7 +22,11 @@ final class FillLog {
     private final long hashSeed;
     private final Long2ObjectHashMap<PagedLongArray> entriesByStream = new Long2ObjectHashMap<>();
 
-    record Fill(long reportSequence, long messageIndex, long firstOrderId, int quantity, int price) {}
+    record Fill(long reportSequence, long messageIndex, long firstOrderId, int quantity, int price) {
+        long getNotional() {
+            return (long) quantity * price;
+        }
+    }
 
     FillLog(Arena arena, long hashSeed) {
         this.arena = arena;
@@ -27,7 +38,16 @@ final class FillLog {
         entries.append(fill.reportSequence());
         entries.append(messageIndex);
         entries.append(fill.firstOrderId());
-        entries.append(((long) fill.quantity() << Integer.SIZE) | Integer.toUnsignedLong(fill.price()));
+        long quantity = fill.reportType() == ReportType.BROKEN ? -fill.quantity() : fill.quantity();
+        entries.append((quantity << Integer.SIZE) | Integer.toUnsignedLong(fill.price()));
+    }
+
+    /** Returns the fills in the stream of {@code report}. Reading them all takes time in proportion to the day. */
+    Stream<Fill> listFills(ReportDecoder report, LongPredicate isFirstOrderId) {
+        PagedLongArray entries = getEntries(getStreamKey(report));
+        return LongStream.iterate(0, start -> start < entries.getLength(), start -> start + ENTRY_LENGTH)
+                .filter(start -> isFirstOrderId.test(entries.get(start + 2)))
+                .mapToObj(start -> readFill(entries, start));
     }
 
     /** Removes the fills after {@code reportSequence} in the stream of {@code report}, newest first. */
@@ -35,13 +55,7 @@ final class FillLog {
         PagedLongArray entries = getEntries(getStreamKey(report));
         long start = entries.getLength() - ENTRY_LENGTH;
         for (; start >= 0 && entries.get(start) > reportSequence; start -= ENTRY_LENGTH) {
-            long trade = entries.get(start + 3);
-            action.accept(new Fill(
-                    entries.get(start),
-                    entries.get(start + 1),
-                    entries.get(start + 2),
-                    (int) (trade >> Integer.SIZE),
-                    (int) trade));
+            action.accept(readFill(entries, start));
         }
         entries.truncate(start + ENTRY_LENGTH);
     }
@@ -63,6 +77,13 @@ final class FillLog {
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             getEntries(input.readLong()).readFrom(input);
         }
+    }
+
+    private static Fill readFill(PagedLongArray entries, long start) {
+        long trade = entries.get(start + 3);
+        return new Fill(
+                entries.get(start), entries.get(start + 1), entries.get(start + 2), (int) (trade >> Integer.SIZE), (int)
+                        trade);
     }
 
     private static long getStreamKey(ReportDecoder report) {

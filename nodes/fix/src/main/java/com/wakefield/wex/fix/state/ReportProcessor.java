@@ -62,6 +62,13 @@ final class ReportProcessor {
         }
         switch (report.reportType()) {
             case ACCEPTED, REPLACED, CANCELED, FILLED -> onEvent(session, report, pending);
+            case BROKEN -> {
+                long index = tradeCancels.breakFill(
+                        session, report, ExecIds.encodePartition(report.partition(), followsRestart));
+                if (!session.getIdentity().isDropCopy()) {
+                    session.events.addNotice(report.partition(), report.reportSequence(), index, index);
+                }
+            }
             case NOTICE -> {
                 onPartitionRecovered(session, report);
                 boolean hasVoidReports = previousSequence > report.previousOrderId();
@@ -117,7 +124,7 @@ final class ReportProcessor {
         switch (report.reportType()) {
             case ACCEPTED, REPLACED, CANCELED, FILLED ->
                 outbox.sendCopy(dropCopy, report, source.events.findFirstIndex(report.partition(), sequence), sequence);
-            case NOTICE -> {
+            case NOTICE, BROKEN -> {
                 long newsIndex = source.events.findFirstIndex(report.partition(), sequence);
                 LongStream.rangeClosed(newsIndex, source.events.getLastIndexOfNotice(newsIndex))
                         .filter(index -> source.events.findCanceledSequence(index) <= previousSequence)
@@ -256,6 +263,9 @@ final class ReportProcessor {
                     orders.retainClosedOrder(order);
                 }
             }
+            case BROKEN ->
+                TradeCancelProcessor.removeBrokenShares(
+                        orders, report.firstOrderId(), report.quantity(), report.price());
             default -> {}
         }
     }

@@ -90,7 +90,7 @@ public final class StoredMessageReader {
     private boolean isCopiedEvent(Frame message) {
         return message.getType() == FixOrderMessageDecoder.TEMPLATE_ID
                 && message.decode(event).execSequence() == copy.reportSequence()
-                && ExecIds.getPartition(event) == copy.partition()
+                && ExecIds.decodePartition(event.partition()) == copy.partition()
                 && event.symbolSequence() != 0;
     }
 }

@@ -1,10 +1,22 @@
 package com.wakefield.wex.fix.state;
 
+import static java.util.Objects.requireNonNull;
+
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
+import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import com.wakefield.wex.fix.message.SessionMessages;
+import com.wakefield.wex.fix.state.FillLog.Fill;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.FixOrderDecoder;
+import com.wakefield.wex.protocol.codec.FixOrderEncoder;
 import com.wakefield.wex.protocol.codec.FixTradeCancelMessageEncoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -15,6 +27,17 @@ final class TradeCancelProcessor {
     private final FixState state;
     private final Outbox outbox;
 
+    /** The fills of one order, for a message about an order that is no longer held. */
+    private static final class Totals {
+        int quantity;
+        long notional;
+
+        void addFill(Fill fill) {
+            quantity += fill.quantity();
+            notional += fill.getNotional();
+        }
+    }
+
     TradeCancelProcessor(FixState state, Outbox outbox) {
         this.state = state;
         this.outbox = outbox;
@@ -22,21 +45,102 @@ final class TradeCancelProcessor {
 
     /** Cancels the fills that the recovery {@code notice} voids. Each order returns to its state before them. */
     void cancelVoidFills(SessionState session, ReportDecoder notice) {
-        session.fills.removeFillsAfter(notice, notice.previousOrderId(), fill -> {
-            if (!state.getFormat().isBefore(FixFormat.V5)) {
-                cancelFill(session, fill, notice);
+        if (state.getFormat().isBefore(FixFormat.V5)) {
+            session.fills.removeFillsAfter(notice, notice.previousOrderId(), fill -> {});
+            return;
+        }
+        List<Fill> voidFills = new ArrayList<>();
+        session.fills.removeFillsAfter(notice, notice.previousOrderId(), voidFills::add);
+        if (voidFills.isEmpty()) {
+            return;
+        }
+        Map<Long, Totals> totalsByOrder = new HashMap<>();
+        voidFills.forEach(fill -> totalsByOrder
+                .computeIfAbsent(fill.firstOrderId(), id -> new Totals())
+                .addFill(fill));
+        session.fills
+                .listFills(notice, totalsByOrder::containsKey)
+                .forEach(fill ->
+                        requireNonNull(totalsByOrder.get(fill.firstOrderId())).addFill(fill));
+        OrderTable orders = session.getOrders(notice.session());
+        for (Fill fill : voidFills) {
+            Totals totals = requireNonNull(totalsByOrder.get(fill.firstOrderId()));
+            totals.quantity -= fill.quantity();
+            totals.notional -= fill.getNotional();
+            if (fill.quantity() < 0) {
+                // The News says that this break is void.
+                removeBrokenShares(orders, fill.firstOrderId(), fill.quantity(), fill.price());
+                continue;
             }
-        });
+            Order order = orders.findByFirstOrderId(fill.firstOrderId());
+            if (order != null) {
+                subtractFill(orders, order, fill);
+            }
+            long index = sendCancel(session, fill, notice, totals, 0);
+            session.events.addTradeCancel(index, fill.reportSequence());
+        }
     }
 
-    private void cancelFill(SessionState session, FillLog.Fill fill, ReportDecoder cause) {
+    /** Applies an operator's break, and returns the index of its message. */
+    long breakFill(SessionState session, ReportDecoder report, int encodedPartition) {
+        removeBrokenShares(
+                session.getOrders(report.session()), report.firstOrderId(), report.quantity(), report.price());
+        List<Fill> fills = session.fills
+                .listFills(report, id -> id == report.firstOrderId())
+                .toList();
+        Optional<Fill> fill = fills.stream()
+                .filter(candidate -> candidate.reportSequence() == report.previousOrderId())
+                .findAny();
+        Totals totals = new Totals();
+        fills.forEach(totals::addFill);
+        totals.quantity -= report.quantity();
+        totals.notional -= (long) report.quantity() * report.price();
+        // A sequence reset under FixFormat.V2 has discarded the stored fill.
+        long index = fill.isPresent()
+                ? sendCancel(session, fill.get(), report, totals, encodedPartition)
+                : outbox.sendReport(
+                        session,
+                        SessionMessages.createMessage(
+                                FIX44MsgTypes.News,
+                                "the trade with SecondaryExecID " + report.matchId() + " is broken"),
+                        true);
+        session.fills.addFill(report, index);
+        return index;
+    }
+
+    /**
+     * The shares do not reopen, so an open order's OrderQty falls with its CumQty, and a filled one becomes canceled.
+     */
+    static void removeBrokenShares(OrderTable orders, long firstOrderId, int quantity, int price) {
+        Order order = orders.findByFirstOrderId(firstOrderId);
+        if (order == null) {
+            orders.getFinalStates().addBrokenShares(firstOrderId, quantity, (long) quantity * price);
+            return;
+        }
+        FixOrderDecoder current = order.read();
+        FixOrderEncoder update = order.update()
+                .filledQuantity(current.filledQuantity() - quantity)
+                .filledNotional(current.filledNotional() - (long) quantity * price);
+        if (order.isOpen()) {
+            update.quantity(current.quantity() - quantity).status(getOpenStatus(current));
+        } else if (current.status() == OrdStatusValues.Filled) {
+            update.status((byte) OrdStatusValues.Canceled);
+        }
+    }
+
+    private long sendCancel(SessionState session, Fill fill, ReportDecoder cause, Totals totals, int encodedPartition) {
         FixTradeCancelMessageEncoder message = new FixTradeCancelMessageEncoder();
         UnsafeBuffer buffer = Frame.allocate(message);
-        message.fillIndex(fill.messageIndex()).transactNs(cause.timestampNs()).reason(cause.reasonRaw());
-        OrderTable orders = session.getOrders(cause.session());
-        Order order = orders.findByFirstOrderId(fill.firstOrderId());
-        if (order != null) {
-            subtractFill(orders, order, fill);
+        message.fillIndex(fill.messageIndex())
+                .transactNs(cause.timestampNs())
+                .reason(cause.reasonRaw())
+                .execSequence(cause.reportSequence())
+                .symbolSequence(cause.reportType() == ReportType.BROKEN ? cause.symbolSequence() : 0)
+                .partition(encodedPartition);
+        Order order = session.getOrders(cause.session()).findByFirstOrderId(fill.firstOrderId());
+        if (order == null) {
+            message.order().filledQuantity(totals.quantity).filledNotional(totals.notional);
+        } else {
             buffer.putBytes(
                     message.order().offset(),
                     order.read().buffer(),
@@ -44,21 +148,24 @@ final class TradeCancelProcessor {
                     FixOrderDecoder.ENCODED_LENGTH);
         }
         long index = outbox.sendReport(session, new Frame().wrap(buffer, 0), true);
-        session.events.addTradeCancel(index, fill.reportSequence());
         session.routes.assignRoute(index, session.routes.findRouteNumber(fill.messageIndex()));
+        return index;
     }
 
-    private static void subtractFill(OrderTable orders, Order order, FillLog.Fill fill) {
+    private static byte getOpenStatus(FixOrderDecoder order) {
+        return (byte) (order.filledQuantity() > 0 ? OrdStatusValues.PartiallyFilled : OrdStatusValues.New);
+    }
+
+    private static void subtractFill(OrderTable orders, Order order, Fill fill) {
         FixOrderDecoder current = order.read();
         order.update()
                 .filledQuantity(current.filledQuantity() - fill.quantity())
-                .filledNotional(current.filledNotional() - (long) fill.quantity() * fill.price());
+                .filledNotional(current.filledNotional() - fill.getNotional());
         boolean wasFilled = current.status() == OrdStatusValues.Filled;
         if (wasFilled || order.isOpen()) {
             order.update()
                     .leavesQuantity(current.leavesQuantity() + fill.quantity())
-                    .status((byte)
-                            (current.filledQuantity() > 0 ? OrdStatusValues.PartiallyFilled : OrdStatusValues.New));
+                    .status(getOpenStatus(current));
         }
         if (wasFilled) {
             orders.reopenOrder(order);

@@ -4,7 +4,6 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.FixOrderDecoder;
-import com.wakefield.wex.protocol.codec.FixOrderMessageDecoder;
 import com.wakefield.wex.protocol.codec.FixOrderMessageEncoder;
 import com.wakefield.wex.protocol.codec.FixTradeCancelMessageDecoder;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -17,17 +16,23 @@ final class TradeCancelResolver {
         return tradeCancel.decode(new FixTradeCancelMessageDecoder()).fillIndex();
     }
 
-    /** Points {@code message}, a trade cancel in its slot, at a new slot with the resulting FixOrderMessage. */
+    /**
+     * Points {@code message}, a trade cancel in its slot, at a new slot with the resulting FixOrderMessage, and then
+     * the fill.
+     */
     static void resolveMessage(Frame message, Frame fill) {
         FixTradeCancelMessageDecoder cancel = message.decode(new FixTradeCancelMessageDecoder());
-        FixOrderMessageDecoder trade = fill.decode(new FixOrderMessageDecoder());
-        UnsafeBuffer slot = new UnsafeBuffer(new byte[MessageStore.FRAME_OFFSET + fill.getLength()]);
+        UnsafeBuffer slot = new UnsafeBuffer(new byte[MessageStore.FRAME_OFFSET + 2 * fill.getLength()]);
         slot.putLong(0, StoredMessageReader.getTimestampNs(message));
-        slot.putBytes(MessageStore.FRAME_OFFSET, fill.getBuffer(), fill.getOffset(), fill.getLength());
+        for (int offset = MessageStore.FRAME_OFFSET; offset < slot.capacity(); offset += fill.getLength()) {
+            slot.putBytes(offset, fill.getBuffer(), fill.getOffset(), fill.getLength());
+        }
         FixOrderMessageEncoder result = new FixOrderMessageEncoder()
                 .wrap(slot, MessageStore.FRAME_OFFSET + Frame.HEADER_LENGTH)
                 .subtype((byte) ExecTypeValues.TradeCancel)
-                .symbolSequence(Math.max(1, trade.transactNs()))
+                .execSequence(cancel.execSequence())
+                .symbolSequence(cancel.symbolSequence())
+                .partition(cancel.partition())
                 .transactNs(cancel.transactNs())
                 .reason(cancel.reason())
                 .queuedUs(0);
@@ -35,10 +40,9 @@ final class TradeCancelResolver {
             slot.putBytes(
                     result.order().offset(), cancel.buffer(), cancel.order().offset(), FixOrderDecoder.ENCODED_LENGTH);
         } else {
-            // The order's later fills have been canceled already.
             result.order()
-                    .filledQuantity(trade.order().filledQuantity() - trade.lastQuantity())
-                    .filledNotional(trade.order().filledNotional() - (long) trade.lastQuantity() * trade.lastPrice())
+                    .filledQuantity(cancel.order().filledQuantity())
+                    .filledNotional(cancel.order().filledNotional())
                     .leavesQuantity(0)
                     .status((byte) OrdStatusValues.Canceled);
         }

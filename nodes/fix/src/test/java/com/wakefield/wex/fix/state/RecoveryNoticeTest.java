@@ -123,6 +123,55 @@ class RecoveryNoticeTest {
                 .contains("|150=H|39=1|", "|151=70|14=30|");
     }
 
+    @Test
+    void shouldReportABreakAsAnEventOfItsOwnWithoutReopeningShares() throws IOException {
+        createSessions();
+        applyReport(TRADER, 1, ReportType.ACCEPTED, 100, 100);
+        applyReport(TRADER, 2, ReportType.FILLED, 30, 70);
+        applyReport(TRADER, 3, ReportType.FILLED, 20, 50);
+        shard.restoreSnapshot(shard.writeSnapshot());
+        applyReport(TRADER, 4, ReportType.BROKEN, 30, 50);
+        applyReport(DROP_COPY, 4, ReportType.BROKEN, 30, 50);
+
+        for (int session : List.of(TRADER, DROP_COPY)) {
+            assertThat(formatLastMessage(session))
+                    .contains("|17=1-0-4|19=1-0-2|150=H|39=1|", "|38=70|", "|151=50|14=20|", "|32=30|", "|5001=4|");
+        }
+    }
+
+    @Test
+    void shouldCountTheLaterFillsOfAClosedNativeOrderInABreak() {
+        shard.applyInput(Frame.encodeForVersion(
+                new FixAccountInputEncoder(),
+                ProtocolVersion.CURRENT,
+                account -> account.session(DROP_COPY).dropCopy(BooleanType.TRUE)));
+        applyNativeReport(1, ReportType.ACCEPTED, 100, 100);
+        applyNativeReport(2, ReportType.FILLED, 30, 70);
+        applyNativeReport(3, ReportType.FILLED, 70, 0);
+
+        applyNativeReport(4, ReportType.BROKEN, 30, 0);
+
+        assertThat(formatLastMessage(DROP_COPY)).contains("|19=1-0-2|150=H|39=4|", "|151=0|14=70|6=10.000000|");
+    }
+
+    @Test
+    void shouldCountAFillAgainWhoseBreakIsVoid() {
+        createSessions();
+        applyReport(TRADER, 1, ReportType.ACCEPTED, 100, 100);
+        applyReport(TRADER, 2, ReportType.FILLED, 30, 70);
+        applyReport(TRADER, 3, ReportType.BROKEN, 30, 70);
+
+        applyReport(TRADER, 1_003, ReportType.NOTICE, 0, 0);
+        applyReport(TRADER, 1_004, ReportType.CANCELED, 70, 0);
+
+        assertThat(formatLastMessage(TRADER)).contains("|150=4|", "|38=100|", "|14=30|");
+    }
+
+    private String formatLastMessage(int session) {
+        List<String> messages = shard.formatMessages(session, 1).toList();
+        return messages.get(messages.size() - 1).replace('\001', '|');
+    }
+
     private void createSessions() {
         for (int session : List.of(TRADER, DROP_COPY)) {
             shard.applyInput(Frame.encodeForVersion(
@@ -143,7 +192,7 @@ class RecoveryNoticeTest {
         applyReport(DROP_COPY, reportSequence, type, quantity, leavesQuantity);
     }
 
-    /** In a notice, {@code previousOrderId} says that report 2 is the last to survive. */
+    /** {@code previousOrderId} names report 2: in a notice as the last to survive, and in a break as the fill. */
     private void applyReport(int receiver, long reportSequence, ReportType type, int quantity, int leavesQuantity) {
         shard.applyReport(
                 receiver,

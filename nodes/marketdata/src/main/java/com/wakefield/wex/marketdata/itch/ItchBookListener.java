@@ -39,6 +39,11 @@ class ItchBookListener implements BookListener {
     }
 
     @Override
+    public void onTradeBroken(OrderBook book, long matchId) {
+        encoder.writeBrokenTrade(book.getListingIndex(), matchId);
+    }
+
+    @Override
     public void onImbalance(OrderBook book, Imbalance imbalance) {
         encoder.writeImbalance(book, imbalance);
     }

@@ -26,6 +26,7 @@ final class ItchEncoder {
     private static final int EXECUTED_LENGTH = 31;
     private static final int EXECUTED_WITH_PRICE_LENGTH = 36;
     private static final int CROSS_TRADE_LENGTH = 40;
+    private static final int BROKEN_TRADE_LENGTH = 19;
     private static final int IMBALANCE_LENGTH = 50;
     private static final int REASON_LENGTH = 4;
     private static final int CANCEL_LENGTH = 23;
@@ -123,6 +124,10 @@ final class ItchEncoder {
                 .putInt(price)
                 .putLong(matchId)
                 .put(getCrossType(type));
+    }
+
+    void writeBrokenTrade(int listingIndex, long matchId) {
+        startMessage('B', BROKEN_TRADE_LENGTH, getLocate(listingIndex)).putLong(matchId);
     }
 
     void writeImbalance(OrderBook book, Imbalance imbalance) {

@@ -239,7 +239,7 @@ final class ReferenceAuctionSchedule {
         List<ReferenceOrder> orders = book.listOrders().stream()
                 .filter(order -> order.timeInForce == TimeInForce.DAY || order.timeInForce == ownTimeInForce)
                 .toList();
-        int reference = Prices.roundDown(book.centerPrice);
+        int reference = Prices.roundDown(book.trades.getCenterPrice());
         long width = Math.max(AuctionRules.MIN_COLLAR_WIDTH, (long) reference * rules.collarBasisPoints() / 10_000);
         return new ReferenceAuction(orders, reference, width << pending.extensionCount);
     }

@@ -7,9 +7,11 @@ import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.attribute.Attribute;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.auction.HaltReason;
 import com.wakefield.wex.protocol.codec.Liquidity;
 import com.wakefield.wex.protocol.codec.Reason;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.SelfTradePrevention;
@@ -36,8 +38,7 @@ public final class ReferenceBook {
     // The symbol's rules, which the partition sets.
     int collarBasisPoints;
 
-    /** The later of the last trade's price and the reference price. */
-    int centerPrice;
+    final ReferenceTrades trades = new ReferenceTrades();
 
     private final long symbol;
     private final Reporter reporter;
@@ -48,10 +49,6 @@ public final class ReferenceBook {
     private MarketStatus status;
     private HaltReason haltReason = HaltReason.NONE;
     private long symbolSequence;
-    private int lastTradePrice;
-    private int lastTradeQuantity;
-    private long volume;
-    private long tradeCount;
 
     private record LatestId(int session, long orderId) {}
 
@@ -62,7 +59,7 @@ public final class ReferenceBook {
 
     ReferenceBook(long symbol, int referencePrice, MarketStatus status, Reporter reporter) {
         this.symbol = symbol;
-        this.centerPrice = referencePrice;
+        trades.setReferencePrice(referencePrice);
         this.status = status;
         this.reporter = reporter;
     }
@@ -118,19 +115,19 @@ public final class ReferenceBook {
     }
 
     public int getLastTradePrice() {
-        return lastTradePrice;
+        return trades.getLastPrice();
     }
 
     public int getLastTradeQuantity() {
-        return lastTradeQuantity;
+        return trades.getLastQuantity();
     }
 
     public long getVolume() {
-        return volume;
+        return trades.getVolume();
     }
 
     public long getTradeCount() {
-        return tradeCount;
+        return trades.getCount();
     }
 
     /** Returns a live view of the levels of {@code side}, best price first. */
@@ -140,7 +137,7 @@ public final class ReferenceBook {
 
     /** Returns the {@link BookDigest} of the totals and the best {@code depth} levels of each side. */
     public long computeDigest(int depth) {
-        return BookDigest.hashTotals(lastTradePrice, lastTradeQuantity, volume, tradeCount)
+        return BookDigest.hashTotals(getLastTradePrice(), getLastTradeQuantity(), getVolume(), getTradeCount())
                 + hashLevels(Side.BUY, depth)
                 + hashLevels(Side.SELL, depth);
     }
@@ -250,7 +247,7 @@ public final class ReferenceBook {
 
     /** Returns the prices that the collar now allows an order of {@code side}. */
     IntPredicate getCollar(Side side) {
-        long center = centerPrice;
+        long center = trades.getCenterPrice();
         long direction = side == Side.BUY ? 1 : -1;
         return price -> collarBasisPoints == 0 || direction * (price - center) * 10_000 <= center * collarBasisPoints;
     }
@@ -399,9 +396,7 @@ public final class ReferenceBook {
         resting.filledQuantity += quantity;
         incoming.openQuantity -= quantity;
         incoming.filledQuantity += quantity;
-        recordTrade(resting.price, quantity);
-
-        long matchId = reporter.assignMatchId();
+        long matchId = recordTrade(resting.price, quantity);
         beginEvent(ReportType.FILLED, resting, quantity).matchId(matchId).liquidity(Liquidity.ADDED);
         sendFill(resting, incoming);
         beginEvent(ReportType.FILLED, incoming, quantity)
@@ -417,8 +412,7 @@ public final class ReferenceBook {
     }
 
     void executeAuctionTrade(ReferenceAuction.Trade trade, int price) {
-        recordTrade(price, trade.quantity());
-        long matchId = reporter.assignMatchId();
+        long matchId = recordTrade(price, trade.quantity());
         for (ReferenceOrder order : List.of(trade.buy(), trade.sell())) {
             reduceRestingOrder(order, trade.quantity());
             order.filledQuantity += trade.quantity();
@@ -430,13 +424,32 @@ public final class ReferenceBook {
         }
     }
 
-    private void recordTrade(int price, int quantity) {
-        lastTradePrice = price;
-        centerPrice = price;
-        lastTradeQuantity = quantity;
-        volume += quantity;
-        tradeCount++;
+    void breakTrade(List<ReportDecoder> fills) {
+        trades.breakTrade(fills.get(0).matchId());
         symbolSequence++;
+        for (ReportDecoder fill : fills) {
+            ReferenceOrder order = getOrders(fill.session()).get(fill.firstOrderId());
+            if (order == null) {
+                order = new ReferenceOrder(fill.session(), fill.firstOrderId(), fill.side(), 0, 0, 0);
+                order.orderId = fill.orderId();
+                order.exchangeOrderId = fill.exchangeOrderId();
+            }
+            order.filledQuantity -= fill.quantity();
+            beginEvent(ReportType.BROKEN, order, fill.quantity())
+                    .price(fill.price())
+                    .matchId(fill.matchId())
+                    .liquidity(fill.liquidity())
+                    .previousOrderId(fill.reportSequence());
+            reporter.sendReport(Attributes.copyFrom(fill));
+        }
+    }
+
+    /** Returns the match ID. */
+    private long recordTrade(int price, int quantity) {
+        long matchId = reporter.assignMatchId();
+        trades.addTrade(matchId, price, quantity);
+        symbolSequence++;
+        return matchId;
     }
 
     private void addRestingOrder(ReferenceOrder order) {

@@ -328,7 +328,8 @@ public final class ReferenceExchange implements InputHandler {
         if (rules.maxOrderQuantity() != 0 && request.quantity() > rules.maxOrderQuantity()) {
             return Reason.QUANTITY_LIMIT;
         }
-        long notional = (long) request.quantity() * (request.price() == 0 ? book.centerPrice : request.price());
+        long notional =
+                (long) request.quantity() * (request.price() == 0 ? book.trades.getCenterPrice() : request.price());
         return rules.maxOrderNotional() != 0 && notional > rules.maxOrderNotional()
                 ? Reason.NOTIONAL_LIMIT
                 : Reason.NONE;

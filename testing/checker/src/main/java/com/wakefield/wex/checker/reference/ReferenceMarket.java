@@ -30,11 +30,14 @@ import com.wakefield.wex.protocol.codec.PreOpenInputDecoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
 import com.wakefield.wex.protocol.codec.ReferencePriceInputDecoder;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.SessionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.TimerInputDecoder;
+import com.wakefield.wex.protocol.codec.TradeBreakInputDecoder;
+import com.wakefield.wex.protocol.trade.TradeBreak;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -67,6 +70,7 @@ final class ReferenceMarket {
     private final Reporter reporter;
     private int lastRecoveryNumber;
     private int tradingDay;
+    private int breakCount;
 
     ReferenceMarket(Reporter reporter) {
         this.reporter = reporter;
@@ -81,11 +85,12 @@ final class ReferenceMarket {
         addHandler(
                 new ReferencePriceInputDecoder(),
                 change -> Optional.ofNullable(booksBySymbol.get(change.symbol()))
-                        .ifPresent(book -> book.centerPrice = change.referencePrice()));
+                        .ifPresent(book -> book.trades.setReferencePrice(change.referencePrice())));
         addHandler(new SessionRulesInputDecoder(), this::setSessionRules);
         addHandler(new MemberNameInputDecoder(), name -> addSession(name.session()).memberName = name.member());
         addHandler(new LoginInputDecoder(), this::logIn);
         addHandler(new OperatorCancelInputDecoder(), this::cancelForOperator);
+        handlersByType.put(TradeBreakInputDecoder.TEMPLATE_ID, frame -> breakTrade(TradeBreak.decode(frame)));
         addHandler(new MarkInputDecoder(), this::recordRefusals);
         addHandler(new DisconnectInputDecoder(), this::cancelDisconnected);
         addHandler(
@@ -259,6 +264,16 @@ final class ReferenceMarket {
             } else {
                 action.run();
             }
+        }
+    }
+
+    /** The book finds the previous trade itself, which checks the one that the input names. */
+    private void breakTrade(TradeBreak tradeBreak) {
+        List<ReportDecoder> fills = tradeBreak.decodeFills();
+        ReferenceBook book = booksBySymbol.get(fills.get(0).symbol());
+        if (book != null && !book.isInAuction() && tradeBreak.breakCount() == breakCount) {
+            breakCount++;
+            book.breakTrade(fills);
         }
     }
 

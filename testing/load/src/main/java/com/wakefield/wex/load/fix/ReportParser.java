@@ -40,14 +40,14 @@ final class ReportParser {
         this.session = session;
     }
 
-    /** Returns the report, which is valid until the next call, or null for the answer to a retry or a trade cancel. */
+    /** Returns the report, which is valid until the next call, or null for the answer to a retry, or a void fill. */
     @Nullable
     ReportDecoder parseMessage(char msgType, Fields fields) {
         char execType =
                 msgType == FIX44MsgTypes.ExecutionReport ? fields.getChar(FIX44Tags.ExecType) : ExecTypeValues.Rejected;
         short reasonCode = (short) getOptionalNumber(fields, WexTags.REASON_CODE);
         if (execType == ExecTypeValues.OrderStatus
-                || execType == ExecTypeValues.TradeCancel
+                || (execType == ExecTypeValues.TradeCancel && !fields.hasField(WexTags.SYMBOL_SEQUENCE))
                 || reasonCode == FixReason.DUPLICATE_CL_ORD_ID.getCode()) {
             return null;
         }
@@ -76,6 +76,7 @@ final class ReportParser {
             case ExecTypeValues.New -> ReportType.ACCEPTED;
             case ExecTypeValues.Replaced -> ReportType.REPLACED;
             case ExecTypeValues.Trade -> ReportType.FILLED;
+            case ExecTypeValues.TradeCancel -> ReportType.BROKEN;
             case ExecTypeValues.Canceled, ExecTypeValues.Expired, ExecTypeValues.Restated -> ReportType.CANCELED;
             case ExecTypeValues.Rejected -> reason == FixReason.BUSY ? ReportType.BUSY : ReportType.REJECTED;
             default -> throw InvalidFieldException.forValue(FIX44Tags.ExecType, "an event or a reject");
@@ -84,8 +85,7 @@ final class ReportParser {
 
     private void parseIds(Fields fields) {
         ReportType type = report.reportType();
-        boolean isUnsolicited =
-                type == ReportType.FILLED || (type == ReportType.CANCELED && report.reason() != Reason.NONE);
+        boolean isUnsolicited = isTrade(type) || (type == ReportType.CANCELED && report.reason() != Reason.NONE);
         clOrdIds.parseIds(fields.getValue(FIX44Tags.ClOrdID));
         encoder.requestId(isUnsolicited ? 0 : clOrdIds.getRequestId())
                 .orderId(clOrdIds.getOrderId())
@@ -126,7 +126,7 @@ final class ReportParser {
                 .leavesQuantity(fields.getDecimal(FIX44Tags.LeavesQty, 0))
                 // Rounded up, so that no feed is expected to show the event before it happened.
                 .timestampNs(MILLISECONDS.toNanos(fields.getEpochMilli(FIX44Tags.TransactTime) + 1) - 1);
-        if (report.reportType() == ReportType.FILLED) {
+        if (isTrade(report.reportType())) {
             encoder.quantity(fields.getDecimal(FIX44Tags.LastQty, 0))
                     .price(fields.getPrice(FIX44Tags.LastPx))
                     .matchId(getOptionalNumber(fields, FIX44Tags.SecondaryExecID))
@@ -158,6 +158,10 @@ final class ReportParser {
         encoder.session(Integer.parseInt(execId, 0, sessionEnd, 10))
                 .partition(Integer.parseInt(execId, sessionEnd + 1, partitionEnd, 10))
                 .reportSequence(Long.parseLong(execId, partitionEnd + 1, sequenceEnd, 10));
+    }
+
+    private static boolean isTrade(ReportType type) {
+        return type == ReportType.FILLED || type == ReportType.BROKEN;
     }
 
     private static int findHyphen(CharSequence execId, int startIndex) {

@@ -69,7 +69,7 @@ final class ReportsExport extends CsvExport {
         csv.addNumber(report.session());
         csv.addOptionalEnum(report.reportType());
         csv.addOptionalNumber(report.orderId());
-        csv.addOptionalNumber(isEvent ? report.previousOrderId() : report.firstOrderId());
+        csv.addOptionalNumber(isEvent ? getReplacedOrderId(report) : report.firstOrderId());
         csv.addSymbol(report.symbol());
         csv.addOptionalNumber(report.symbolSequence());
         csv.addSide(report.side());
@@ -85,5 +85,9 @@ final class ReportsExport extends CsvExport {
             }
         }
         csv.endRow();
+    }
+
+    private static long getReplacedOrderId(ReportDecoder event) {
+        return event.reportType() == ReportType.REPLACED ? event.previousOrderId() : 0;
     }
 }
