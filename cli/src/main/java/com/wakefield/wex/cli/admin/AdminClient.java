@@ -112,6 +112,10 @@ public final class AdminClient implements AutoCloseable {
         configClient.requireLocalDay();
     }
 
+    Credentials getOperator() {
+        return operator;
+    }
+
     public String getOperatorName() {
         return operator.username();
     }

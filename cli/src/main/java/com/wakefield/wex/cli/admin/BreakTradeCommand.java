@@ -52,7 +52,8 @@ final class BreakTradeCommand extends AdminSubcommand {
 
     private TradeBreak findTrade(AdminClient client, NodeConfig primary, PartitionStatus status) {
         TradeFinder finder = new TradeFinder(matchId, status.brokenMatchIds());
-        PartitionTrades.readReports(client.getConfig(), primary, status, client.getTimeout(), finder);
+        PartitionTrades.readReports(
+                client.getConfig(), primary, status, client.getOperator(), client.getTimeout(), finder);
         return finder.findBreak().orElseThrow(this::createUnknownTradeError);
     }
 

@@ -1,6 +1,7 @@
 package com.wakefield.wex.cli.admin;
 
 import com.wakefield.wex.cli.admin.export.OfficialPrices;
+import com.wakefield.wex.cli.admin.export.RemoteTrades;
 import com.wakefield.wex.cli.output.Timestamps;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.CsvWriter;
@@ -8,12 +9,14 @@ import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.csv.AttributeColumns;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
+import com.wakefield.wex.partition.trades.TradeLog;
 import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Liquidity;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.transport.Credentials;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,7 +25,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
-/** One partition's rows of trades.csv. Trades are not stored as such, so this runs a matcher on the journal. */
+/** One partition's rows of trades.csv. */
 final class PartitionTrades implements ReportListener {
     private static final String HEADER = "time,match_id,symbol,symbol_sequence,price,quantity,aggressor_side,"
             + "buy_member,buy_session,buy_order_id,buy_exchange_order_id,"
@@ -50,11 +53,11 @@ final class PartitionTrades implements ReportListener {
     }
 
     /** Returns the official prices that follow from the trades. */
-    OfficialPrices exportTrades(PartitionStatus status, Duration timeout) {
+    OfficialPrices exportTrades(PartitionStatus status, Credentials operator, Duration timeout) {
         long rowCount;
         brokenMatchIds.addAll(status.brokenMatchIds());
         try (csv) {
-            readReports(config, replica, status, timeout, this);
+            readReports(config, replica, status, operator, timeout, this);
             rowCount = csv.commit();
         }
         if (rowCount != status.countTradeFileRows()) {
@@ -69,8 +72,14 @@ final class PartitionTrades implements ReportListener {
             ClusterConfig config,
             NodeConfig replica,
             PartitionStatus status,
+            Credentials operator,
             Duration timeout,
             ReportListener listener) {
+        if (status.tradeReportCount() != TradeLog.NOT_RECORDED) {
+            new RemoteTrades(status, operator, timeout, listener)
+                    .readReports(RemoteJournal.listSources(config, replica));
+            return;
+        }
         try (MatchingEngine engine = new MatchingEngine(listener)) {
             RemoteJournal.readEntries(
                     config,

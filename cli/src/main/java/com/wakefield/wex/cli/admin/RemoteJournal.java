@@ -16,11 +16,10 @@ import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.time.Duration;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.agrona.collections.MutableLong;
 
 /** Streams a partition's saved journal from its replicas, over the link that publishers use. */
@@ -49,10 +48,8 @@ public final class RemoteJournal implements ConnectionHandler {
             Duration idleTimeout,
             Consumer<LogRecord> entryHandler) {
         RemoteJournal journal = new RemoteJournal(endPosition, entryHandler);
-        Set<NodeConfig> sources = new LinkedHashSet<>(List.of(replica));
-        sources.addAll(config.getReplicas(replica.partition()));
         StringJoiner failures = new StringJoiner("; ");
-        for (NodeConfig source : sources) {
+        for (NodeConfig source : listSources(config, replica)) {
             journal.readFrom(source, config.clusterSecret(), idleTimeout);
             if (journal.position >= endPosition) {
                 return;
@@ -62,6 +59,13 @@ public final class RemoteJournal implements ConnectionHandler {
         throw new IllegalStateException(
                 "cannot read the journal of partition " + replica.partition() + " past position " + journal.position
                         + " (" + failures + "); check that their archives are mounted, and repeat the command");
+    }
+
+    /** Returns {@code replica} and then its peers. */
+    static List<NodeConfig> listSources(ClusterConfig config, NodeConfig replica) {
+        return Stream.concat(Stream.of(replica), config.getReplicas(replica.partition()).stream())
+                .distinct()
+                .toList();
     }
 
     /** Returns the timestamp of the day's first entry in the first partition that serves it. */

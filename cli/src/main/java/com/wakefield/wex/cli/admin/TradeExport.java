@@ -7,6 +7,7 @@ import com.wakefield.wex.config.LockFile;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.TextFiles;
 import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
+import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,6 +25,7 @@ import org.agrona.IoUtil;
 final class TradeExport {
     private final ClusterConfig config;
     private final Path directory;
+    private final Credentials operator;
     private final Duration timeout;
     private final OfficialPrices prices = new OfficialPrices();
     private final Map<NodeConfig, PartitionStatus> statusesByPrimary;
@@ -31,6 +33,7 @@ final class TradeExport {
     private TradeExport(AdminClient client, Map<NodeConfig, PartitionStatus> statusesByPrimary) {
         this.config = client.getConfig();
         this.directory = client.getDirectory().getPastDayDirectory(config.tradingDay());
+        this.operator = client.getOperator();
         this.timeout = client.getTimeout();
         this.statusesByPrimary = statusesByPrimary;
     }
@@ -94,13 +97,15 @@ final class TradeExport {
         return file;
     }
 
-    /** A parallel stream bounds the matchers in memory by the number of cores. */
+    /**
+     * A parallel stream bounds the threads, and the matchers for a day of an earlier release, by the number of cores.
+     */
     private List<Path> writeParts(Path partsDirectory) {
         return List.copyOf(statusesByPrimary.entrySet()).parallelStream()
                 .map(entry -> {
                     Path part = partsDirectory.resolve(entry.getKey().name());
-                    prices.addAll(
-                            new PartitionTrades(part, config, entry.getKey()).exportTrades(entry.getValue(), timeout));
+                    prices.addAll(new PartitionTrades(part, config, entry.getKey())
+                            .exportTrades(entry.getValue(), operator, timeout));
                     return part;
                 })
                 .toList();

@@ -4,6 +4,7 @@ import com.wakefield.wex.cli.output.TextTable;
 import com.wakefield.wex.cli.output.Timestamps;
 import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.matching.MatchingEngine;
+import com.wakefield.wex.partition.stored.StoredPartition;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
@@ -25,12 +26,15 @@ final class JournalTail {
 
     private JournalTail() {}
 
-    /** Matches the journal on {@code disk} up to {@code endPosition}, unless the tail is empty. */
+    /** Matches the journal on {@code disk} from a snapshot up to {@code endPosition}, unless the tail is empty. */
     static JournalTail read(Disk disk, long startPosition, long endPosition) {
         JournalTail tail = new JournalTail();
-        try (JournalReader reader = new JournalReader(disk, LogSizes.DEFAULTS);
-                MatchingEngine engine = new MatchingEngine(tail::onReport)) {
-            while (startPosition < endPosition && reader.getPosition() < endPosition) {
+        if (startPosition >= endPosition) {
+            return tail;
+        }
+        try (MatchingEngine engine = new MatchingEngine(tail::onReport);
+                JournalReader reader = StoredPartition.restoreMatcher(disk, LogSizes.DEFAULTS, startPosition, engine)) {
+            while (reader.getPosition() < endPosition) {
                 LogRecord entry = Objects.requireNonNull(reader.readEntry(), "the journal has changed");
                 tail.hasInputs |= entry.getPosition() >= startPosition
                         && entry.getPayloadLength() > 0

@@ -79,7 +79,7 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
         if (plan != null && directories.hasApplied(plan)) {
             directories.finishReplacements(plan);
             printProgress("recovery " + plan.recoveryNumber() + " has already been applied on this host");
-            startPartition(client, replicas, directories);
+            startPartition(client, replicas, directories, plan);
         } else if (!primaries.isEmpty()) {
             throw new IllegalStateException(
                     "partition " + partition + " is not halted: its primary is " + NodeConfig.formatNames(primaries));
@@ -89,7 +89,7 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
             throw new IllegalArgumentException(plan.sourceName() + " is not a replica of partition " + partition);
         } else {
             applyPlan(client, directories, plan);
-            startPartition(client, replicas, directories);
+            startPartition(client, replicas, directories, plan);
         }
     }
 
@@ -195,7 +195,8 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
         return plan.position();
     }
 
-    private void startPartition(AdminClient client, List<NodeConfig> replicas, ReplicaDirectories directories)
+    private void startPartition(
+            AdminClient client, List<NodeConfig> replicas, ReplicaDirectories directories, RecoveryPlan plan)
             throws InterruptedException {
         boolean isLocalCluster = dataRoot == null
                 && directories.replicas().equals(replicas)
@@ -204,7 +205,10 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
             printProgress("once each of their hosts has the same --confirm, start " + NodeConfig.formatNames(replicas));
             return;
         }
-        startLocalNodes(NodeKind.REPLICA);
+        // The other two trade while they fetch the old segments, but are not ready until one has them.
+        new DetachedNodes(openLocalDirectory(), replicas)
+                .startNodes(
+                        startTimeout.getTimeout(), replica -> !replica.name().equals(plan.sourceName()));
         startLocalNodes(NodeKind.PUBLISHER);
         printProgress("partition " + partition + " has resumed");
         // A gateway is ready only when every partition has a primary.

@@ -14,11 +14,12 @@ import com.wakefield.wex.replication.LastRecovery;
 import com.wakefield.wex.replication.SavedEntry;
 import com.wakefield.wex.replication.StartRecord;
 import com.wakefield.wex.replication.log.DataIdentity;
-import com.wakefield.wex.replication.log.JournalCopier;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.replication.log.SegmentArchiver;
+import com.wakefield.wex.replication.repair.StoredLogs;
 import com.wakefield.wex.server.PidFile;
 import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.DiskTree;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.Closeable;
 import java.io.IOException;
@@ -41,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The data directories that a halted partition or FIX shard has on this host. A recovery deletes nothing: it moves each
- * directory's files aside, and gives the source replica a copy of its saved entries. The other two start empty and
+ * directory's files aside, and gives the source replica its saved entries and a snapshot. The other two start empty and
  * fetch that journal.
  *
  * <p>The name of a kept directory recurs on other days. So a file in it, and one in its replacement, name the day and
@@ -279,11 +280,11 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity
             throws IOException {
         Path directory = Files.createDirectories(getDirectory(replica));
         IoUtil.delete(getReplacement(replica).toFile(), false);
-        Disk replacement = new FileSystemDisk(dataRoot).openSubdirectory(getName(getReplacement(replica)));
+        DiskTree replacement = new FileSystemDisk(dataRoot).openSubdirectory(getName(getReplacement(replica)));
         DataDirectory.assignIdentity(replacement, identity, LogSizes.DEFAULTS);
         DataDirectory.requireRecovery(replacement, plan.recoveryNumber());
         if (replica.name().equals(plan.sourceName())) {
-            copyJournal(directory, replacement, keptPosition);
+            StoredLogs.copyPrefix(new FileSystemDisk(directory), replacement, LogSizes.DEFAULTS, keptPosition);
             DataDirectory.startOperatorHistory(
                     replacement,
                     LogSizes.DEFAULTS,
@@ -292,14 +293,5 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity
                     auditInput);
         }
         writePlan(getReplacement(replica).resolve(REPLACEMENT_MARKER_NAME), plan);
-    }
-
-    private void copyJournal(Path directory, Disk replacement, long endPosition) throws IOException {
-        if (Files.getFileStore(dataRoot).getUsableSpace() < endPosition) {
-            throw new IOException(dataRoot + " needs " + endPosition + " free bytes for a copy of the journal");
-        }
-        try (JournalCopier copier = new JournalCopier(replacement, LogSizes.DEFAULTS)) {
-            copier.copyEntries(new FileSystemDisk(directory), endPosition);
-        }
     }
 }

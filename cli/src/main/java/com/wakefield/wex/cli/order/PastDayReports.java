@@ -2,6 +2,7 @@ package com.wakefield.wex.cli.order;
 
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.matching.MatchingEngine;
+import com.wakefield.wex.partition.stored.StoredPartition;
 import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.ReservedCommandIds;
 import com.wakefield.wex.replication.log.IdentityFile;
@@ -11,21 +12,23 @@ import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
+import org.agrona.collections.Long2LongHashMap;
 
-/** Derives the reports of an earlier day, which no node serves, from the journals that this host has kept. */
+/** Reads the reports of an earlier day, which no node serves, from the data directories that this host has kept. */
 final class PastDayReports {
     private PastDayReports() {}
 
     /** Passes on the reports of each partition that has a complete journal here, and then throws if one has none. */
-    static void readReports(ClusterDirectory directory, int partitionCount, ReportListener listener) {
+    static void readReports(
+            ClusterDirectory directory, int partitionCount, Set<Integer> sessions, ReportListener listener) {
         List<Integer> missingPartitions = new ArrayList<>();
         for (int partition = 0; partition < partitionCount; partition++) {
-            Optional<Disk> journal = findCompleteJournal(directory, partition);
-            if (journal.isPresent() && replayJournal(journal.get(), listener)) {
-                continue;
+            ReportListener filter = createFilter(sessions, listener);
+            if (listDirectories(directory, partition).stream()
+                    .noneMatch(disk -> tryReadReports(disk, sessions, filter))) {
+                missingPartitions.add(partition);
             }
-            missingPartitions.add(partition);
         }
         if (!missingPartitions.isEmpty()) {
             throw new IllegalStateException(
@@ -35,16 +38,44 @@ final class PastDayReports {
         }
     }
 
-    /** A replica that was down at the end of the day can lack saved entries, and have unsaved ones. */
-    private static Optional<Disk> findCompleteJournal(ClusterDirectory directory, int partition) {
+    /** Passes on each report of {@code sessions} once, since a later source repeats what a damaged one had. */
+    private static ReportListener createFilter(Set<Integer> sessions, ReportListener listener) {
+        Long2LongHashMap lastSequencesBySession = new Long2LongHashMap(-1);
+        sessions.forEach(session -> lastSequencesBySession.put(session.longValue(), 0));
+        return report -> {
+            long lastSequence = lastSequencesBySession.get(report.session());
+            if (lastSequence >= 0 && report.reportSequence() > lastSequence) {
+                lastSequencesBySession.put(report.session(), report.reportSequence());
+                listener.onReport(report);
+            }
+        };
+    }
+
+    /**
+     * A replica that was down at the end of the day can lack saved entries, and have unsaved ones. Only the journal has
+     * the order of several sessions' reports.
+     */
+    private static boolean tryReadReports(Disk disk, Set<Integer> sessions, ReportListener listener) {
+        try (StoredPartition partition = new StoredPartition(disk, LogSizes.DEFAULTS)) {
+            if (!partition.hasDayEnded()) {
+                return false;
+            }
+            if (sessions.size() == 1
+                    && partition.readReports(sessions.iterator().next(), listener)) {
+                return true;
+            }
+        }
+        return replayJournal(disk, listener);
+    }
+
+    private static List<Disk> listDirectories(ClusterDirectory directory, int partition) {
         return directory.findLocalReplicas().stream()
                 .filter(replica -> replica.partition() == partition)
                 .<Disk>map(replica -> new FileSystemDisk(directory.getDataDirectory(replica)))
                 .filter(disk -> IdentityFile.read(disk)
                         .filter(identity -> identity.day().precedes(directory.readDay()))
                         .isEmpty())
-                .filter(disk -> replayJournal(disk, report -> {}))
-                .findFirst();
+                .toList();
     }
 
     /** Returns whether the intact entries include the end of the day. */

@@ -12,7 +12,6 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
 import picocli.CommandLine.Command;
@@ -54,13 +53,9 @@ final class ReportsCommand implements Runnable {
         SessionWatcher sessions = new SessionWatcher(sessionOption.getDirectory(), config, account);
         ReportPrinter printer = new ReportPrinter(spec.commandLine().getOut());
         if (PastDays.isPastDay(directory.path())) {
-            Set<Integer> pastSessions = sessions.pollSessions();
             try {
-                PastDayReports.readReports(directory, config.getPartitionCount(), report -> {
-                    if (pastSessions.contains(report.session())) {
-                        printer.printReport(report);
-                    }
-                });
+                PastDayReports.readReports(
+                        directory, config.getPartitionCount(), sessions.pollSessions(), printer::printReport);
             } finally {
                 printer.flush();
             }

@@ -1,12 +1,19 @@
 package com.wakefield.wex.replication;
 
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.protocol.history.History;
 import com.wakefield.wex.replication.log.ArchiveLocation;
 import com.wakefield.wex.replication.log.JournalIndex;
+import com.wakefield.wex.replication.log.JournalReader;
 import com.wakefield.wex.replication.log.JournalSyncer;
+import com.wakefield.wex.replication.log.JournalTail;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.replication.log.LogVerifier;
+import com.wakefield.wex.replication.log.RecordBuffer;
+import com.wakefield.wex.replication.log.SegmentFiles;
 import com.wakefield.wex.replication.log.ValueFile;
+import com.wakefield.wex.replication.repair.StoredLogs;
 import com.wakefield.wex.transport.Disk;
 import java.io.UncheckedIOException;
 import java.util.Collections;
@@ -17,12 +24,11 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
-import org.agrona.collections.MutableLong;
 
 /**
  * What a replica's data directory still holds of the journal.
  *
- * @param intactEntries the consecutive intact entries from position 0
+ * @param intactEntries the entries before a usable snapshot, and the consecutive intact ones after it
  * @param lastInputNs the timestamp of the last input in them, or 0
  * @param reachedPosition a position that the journal is known to have reached; at least their end
  * @param highestEpoch the highest that the replica has seen
@@ -45,42 +51,36 @@ public record JournalSummary(
 
     private static final Pattern SHARD_FORK_TEXT = Pattern.compile("from before history ([0-9a-f]{16})");
 
-    /** Reads the whole journal, on the calling thread. */
+    /** Reads the journal from its newest {@linkplain StoredLogs#findUsableSnapshot usable snapshot}. This blocks. */
     public static JournalSummary read(Disk disk, LogSizes sizes) {
         ArchiveLocation.requireMounted(disk);
-        MutableLong timestampNs = new MutableLong();
-        MutableLong firstEntryEnd = new MutableLong();
-        JournalIndex index = new JournalIndex();
+        JournalIndex index = StoredLogs.findUsableSnapshot(disk, sizes, Long.MAX_VALUE)
+                .map(SnapshotStore.Header::journalIndex)
+                .orElseGet(JournalIndex::new);
         long recordedPosition = SavedEndRecord.readPosition(disk);
-        Set<Long> savedPositions = new TreeSet<>(List.of(recordedPosition));
+        EntryEvidence evidence = new EntryEvidence();
+        evidence.savedPositions.add(recordedPosition);
         SnapshotStore.readHeaders(disk)
-                .forEach(header -> savedPositions.add(header.journalIndex().getEndPosition()));
-
+                .forEach(header ->
+                        evidence.savedPositions.add(header.journalIndex().getEndPosition()));
         long reachedPosition = JournalSyncer.readSyncedEnd(disk).position();
         Optional<String> readError = Optional.empty();
-        try {
-            reachedPosition = LogVerifier.verifyJournal(disk, sizes, Long.MAX_VALUE, entry -> {
-                        if (entry.getEpoch() != index.getEnd().lastEpoch()) {
-                            firstEntryEnd.set(entry.getEndPosition());
-                        }
-                        index.add(entry);
-                        History.findInput(entry).ifPresent(input -> savedPositions.add(input.savedPosition()));
-                        if (entry.getPayloadLength() > 0 && History.find(entry).isEmpty()) {
-                            timestampNs.set(entry.getTimestampNs());
-                            // A primary takes inputs only once its first entry is saved.
-                            savedPositions.add(firstEntryEnd.get());
-                        }
-                    })
-                    .expectedPosition();
+        SegmentFiles files = new SegmentFiles(disk, LogKind.JOURNAL, sizes);
+        try (JournalReader reader = new JournalReader(files, index)) {
+            reachedPosition = LogVerifier.findExpectedJournalEnd(disk, sizes);
+            evidence.addSkippedEpochs(files, index);
+            for (LogRecord entry = reader.readEntry(); entry != null; entry = reader.readEntry()) {
+                evidence.addEntry(entry);
+            }
         } catch (UncheckedIOException e) {
             readError = Optional.ofNullable(e.getMessage());
         }
         return new JournalSummary(
                 index,
-                timestampNs.get(),
-                Math.max(index.getEndPosition(), Math.max(reachedPosition, Collections.max(savedPositions))),
+                evidence.lastInputNs,
+                Math.max(index.getEndPosition(), Math.max(reachedPosition, Collections.max(evidence.savedPositions))),
                 Math.max(index.getEnd().lastEpoch(), ValueFile.read(disk, ReplicaState.FILE_NAME, 1)[0]),
-                List.copyOf(savedPositions),
+                List.copyOf(evidence.savedPositions),
                 recordedPosition > 0,
                 HaltMarker.readCause(disk),
                 readError);
@@ -112,5 +112,46 @@ public record JournalSummary(
 
     public long getLastEpoch() {
         return intactEntries.getEnd().lastEpoch();
+    }
+
+    /** What entries prove to be saved. */
+    private static final class EntryEvidence {
+        private final Set<Long> savedPositions = new TreeSet<>();
+        private long epoch;
+        private long firstEntryEnd;
+        private long lastInputNs;
+
+        /** Reads the first batch of each epoch of {@code index}, and the last entry. */
+        void addSkippedEpochs(SegmentFiles files, JournalIndex index) {
+            RecordBuffer batch = new RecordBuffer(RecordBuffer.BATCH_LENGTH);
+            for (long position = 0; position < index.getEndPosition(); ) {
+                long endPosition = index.getEndOfEpoch(
+                                index.getEndAt(position + 1).lastEpoch())
+                        .position();
+                int length = batch.load(files, position, endPosition);
+                for (int offset = 0;
+                        offset < length;
+                        offset += batch.getRecord(offset).getLength()) {
+                    addEntry(batch.getRecord(offset));
+                }
+                position = endPosition;
+            }
+            if (index.getEndPosition() > 0) {
+                JournalTail.findLastEntry(files, index.getEndPosition()).ifPresent(this::addEntry);
+            }
+        }
+
+        void addEntry(LogRecord entry) {
+            if (entry.getEpoch() != epoch) {
+                epoch = entry.getEpoch();
+                firstEntryEnd = entry.getEndPosition();
+            }
+            History.findInput(entry).ifPresent(input -> savedPositions.add(input.savedPosition()));
+            if (entry.getPayloadLength() > 0 && History.find(entry).isEmpty()) {
+                lastInputNs = entry.getTimestampNs();
+                // A primary takes inputs only once its first entry is saved.
+                savedPositions.add(firstEntryEnd);
+            }
+        }
     }
 }

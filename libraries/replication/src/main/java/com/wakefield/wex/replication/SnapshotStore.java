@@ -43,6 +43,12 @@ public final class SnapshotStore<S extends StateMachine> {
     /** What precedes the state machine's bytes. */
     public record Header(Optional<DataIdentity> identity, JournalIndex journalIndex, long outputPosition) {}
 
+    /** Parses the state machine's bytes. */
+    @FunctionalInterface
+    public interface StateReader<T> {
+        T readState(Header header, DataInput input) throws IOException;
+    }
+
     /** Without {@code identity}, the store loads any snapshot and saves none. */
     SnapshotStore(Disk disk, @Nullable DataIdentity identity, Supplier<S> stateMachineFactory) {
         this.identity = identity;
@@ -127,8 +133,18 @@ public final class SnapshotStore<S extends StateMachine> {
         return ChecksummedFiles.read(disk, name, input -> readHeader(name, input));
     }
 
+    /** Reads the newest intact snapshot on {@code disk} that is at or before {@code limitPosition}. */
+    public static <T> Optional<T> readNewest(Disk disk, long limitPosition, StateReader<T> reader) {
+        return listNewestFirst(disk).stream()
+                .filter(name -> name.compareTo(getFileName(limitPosition)) <= 0)
+                .flatMap(name ->
+                        ChecksummedFiles.read(disk, name, input -> reader.readState(readHeader(name, input), input))
+                                .stream())
+                .findFirst();
+    }
+
     /** Returns the headers of the intact snapshots, newest first. */
-    static Stream<Header> readHeaders(Disk disk) {
+    public static Stream<Header> readHeaders(Disk disk) {
         return listNewestFirst(disk).stream().flatMap(name -> readHeader(disk, name).stream());
     }
 

@@ -12,7 +12,6 @@ import com.wakefield.wex.transport.BackgroundFailures;
 import com.wakefield.wex.transport.BackgroundFailures.Job;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
-import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -98,7 +97,7 @@ final class Snapshotter<S extends StateMachine> {
     private long takeSnapshot(Target dueTarget) {
         Snapshot<S> previous = store.loadNewest();
         long startPosition = previous.journalIndex().getEndPosition();
-        PositionCounter output = new PositionCounter(previous.outputPosition());
+        OutputAppender.PositionCounter output = new OutputAppender.PositionCounter(previous.outputPosition());
         try (S stateMachine = previous.stateMachine();
                 SegmentFiles journalFiles = journal.openFiles()) {
             if (startPosition >= dueTarget.position()) {
@@ -112,31 +111,16 @@ final class Snapshotter<S extends StateMachine> {
                 }
                 stateMachine.apply(entry, output);
             }
-            if (stateMachine.getStateHash() != dueTarget.stateHash() || output.position != dueTarget.outputPosition()) {
+            if (stateMachine.getStateHash() != dueTarget.stateHash()
+                    || output.getPosition() != dueTarget.outputPosition()) {
                 throw new IllegalStateException("replaying the journal to position " + dueTarget.position()
                         + " gave another state hash than the live state machine");
             }
             // A repair may have rewritten entries since they were synced.
             journalFiles.sync(startPosition, dueTarget.position());
-            store.save(new Snapshot<>(previous.journalIndex(), output.position, stateMachine));
+            store.save(new Snapshot<>(previous.journalIndex(), output.getPosition(), stateMachine));
             LOG.info("saved a snapshot at position {}", dueTarget.position());
             return dueTarget.position();
-        }
-    }
-
-    /** Assigns the positions of the output log without writing; the live state machine has written the records. */
-    private static final class PositionCounter implements OutputAppender {
-        private long position;
-
-        PositionCounter(long position) {
-            this.position = position;
-        }
-
-        @Override
-        public long append(DirectBuffer payload, int offset, int length) {
-            long recordPosition = position;
-            position += LogRecord.HEADER_LENGTH + length;
-            return recordPosition;
         }
     }
 }

@@ -1,6 +1,8 @@
 package com.wakefield.wex.partition;
 
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.replication.log.RecordBuffer;
+import com.wakefield.wex.replication.log.SegmentFiles;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
@@ -50,5 +52,13 @@ final class BlockRange {
             nextPosition = blocks.getFirst().getPreviousPosition();
         }
         return true;
+    }
+
+    /** Like {@link #load}, from the output log's files. This blocks. */
+    boolean loadFromDisk(SegmentFiles files) {
+        RecordBuffer records = new RecordBuffer(LogRecord.HEADER_LENGTH + ReportBlock.MAX_LENGTH);
+        return load(position -> records.load(files, position, Long.MAX_VALUE) > 0
+                ? Optional.of(records.getRecord(0))
+                : Optional.empty());
     }
 }

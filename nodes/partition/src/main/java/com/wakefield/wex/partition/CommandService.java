@@ -20,6 +20,7 @@ import com.wakefield.wex.partition.MarketOperations.Outcome;
 import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
 import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
 import com.wakefield.wex.partition.admin.OrderFinder;
+import com.wakefield.wex.partition.trades.TradeService;
 import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.Recoveries;
@@ -118,6 +119,11 @@ final class CommandService {
                         request.command(),
                         List.of(request.tradeBreak().encodeInput())));
         orderFinder.registerOperations(registry);
+        new TradeService(
+                        replica,
+                        tradingDay,
+                        () -> replica.getDrainedStateMachine().getTradeLog())
+                .registerOperations(registry);
         registry.register(
                 DeliveryOperations.READ_STREAM_ENDS, (operator, request) -> readStreamEnds(request.sessions()));
         registry.register(MarketOperations.READ_STATUS, (operator, request) -> readStatus());
@@ -336,6 +342,7 @@ final class CommandService {
                 Recoveries.getRecoveryNumber(replica.getAppliedEpoch()),
                 engine.getMarketStatus(),
                 engine.getRestingOrderCount(),
+                getPrimaryState().getTradeLog().getReportCount(),
                 engine.hasUnfinishedMassCancel(),
                 engine.needsAuctionStep(),
                 engine.hasCommand(ReservedCommandIds.END_OF_DAY),

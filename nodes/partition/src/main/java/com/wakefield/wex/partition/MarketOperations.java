@@ -78,6 +78,7 @@ public final class MarketOperations {
     /**
      * A partition's state after the journal up to {@code position}.
      *
+     * @param tradeReportCount that of its {@code TradeLog}
      * @param canceling whether a mass cancel, a kill switch or the close is still canceling orders
      * @param auctionDue whether an auction is due or running
      * @param ended whether the journal has the end of the day, after which it takes only commands for {@link #ANY_DAY}
@@ -88,6 +89,7 @@ public final class MarketOperations {
             int recoveryNumber,
             MarketStatus marketStatus,
             int restingOrderCount,
+            long tradeReportCount,
             boolean canceling,
             boolean auctionDue,
             boolean ended,

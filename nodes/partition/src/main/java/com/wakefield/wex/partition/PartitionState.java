@@ -6,6 +6,7 @@ import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.partition.history.StreamHistories;
 import com.wakefield.wex.partition.pipeline.MatcherPipeline;
 import com.wakefield.wex.partition.reports.SessionStatusView;
+import com.wakefield.wex.partition.trades.TradeLog;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.LogRecord;
@@ -30,7 +31,7 @@ import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state of a partition: the matcher, each session's reports, and each gateway link's progress. */
-final class PartitionState implements StateMachine {
+public final class PartitionState implements StateMachine {
     private static final int SNAPSHOT_VERSION = 5;
     private static final int MIN_SNAPSHOT_VERSION = 3;
     private static final int CLIENT_LOGINS_SNAPSHOT_VERSION = 4;
@@ -62,6 +63,7 @@ final class PartitionState implements StateMachine {
     private final ClientLogins clientLogins = new ClientLogins();
     private final ClockSteps clockSteps = new ClockSteps();
     private final StreamHistories streamHistories = new StreamHistories();
+    private final TradeLog tradeLog = new TradeLog();
     private final InputHandler controlInputHandler = this::onControlInput;
     private final LoginInputDecoder loginDecoder = new LoginInputDecoder();
     private final LinkProgressInputDecoder progressDecoder = new LinkProgressInputDecoder();
@@ -72,12 +74,12 @@ final class PartitionState implements StateMachine {
     private long linkInputCount;
 
     /** Creates a state that matches on {@code matcherExecutor}, or on the calling thread if that is null. */
-    PartitionState(@Nullable Executor matcherExecutor) {
+    public PartitionState(@Nullable Executor matcherExecutor) {
         matcher = new MatcherPipeline(new ReportRecorder(), matcherExecutor);
     }
 
     /** Requires an empty pipeline; see {@code Replica.getDrainedStateMachine}. */
-    MatchingEngine getEngine() {
+    public MatchingEngine getEngine() {
         return matcher.getEngine();
     }
 
@@ -124,11 +126,15 @@ final class PartitionState implements StateMachine {
         this.listener = listener;
     }
 
-    SessionReports getReports(int session) {
+    TradeLog getTradeLog() {
+        return tradeLog;
+    }
+
+    public SessionReports getReports(int session) {
         return reportsBySession.get(session);
     }
 
-    ReportBlock copyOpenBlock(int session) {
+    public ReportBlock copyOpenBlock(int session) {
         return openBlocks.copyBlock(session);
     }
 
@@ -151,6 +157,7 @@ final class PartitionState implements StateMachine {
         entryCrc.reset();
         clockSteps.onEntry(entry);
         streamHistories.onEntry(entry);
+        tradeLog.onEntry(entry);
         matcher.applyEntry(entry, controlInputHandler);
         stateHash = stateHash * HASH_MULTIPLIER + entryCrc.getValue();
         if (listener != null) {
@@ -183,11 +190,25 @@ final class PartitionState implements StateMachine {
         clientLogins.writeTo(snapshot);
         clockSteps.writeTo(snapshot);
         streamHistories.writeTo(snapshot);
+        tradeLog.writeTo(snapshot);
         getEngine().writeSnapshot(snapshot);
     }
 
     @Override
     public void readSnapshot(DataInput snapshot) throws IOException {
+        readSectionsBeforeMatcher(snapshot);
+        getEngine().readSnapshot(snapshot);
+    }
+
+    /** Restores a new {@code engine} from a partition's snapshot, and skips the rest of that. */
+    public static void readMatcher(DataInput snapshot, MatchingEngine engine) throws IOException {
+        try (PartitionState state = new PartitionState(null)) {
+            state.readSectionsBeforeMatcher(snapshot);
+        }
+        engine.readSnapshot(snapshot);
+    }
+
+    private void readSectionsBeforeMatcher(DataInput snapshot) throws IOException {
         int version = snapshot.readInt();
         FormatVersions.check("the partition snapshot", version, MIN_SNAPSHOT_VERSION, SNAPSHOT_VERSION);
         stateHash = snapshot.readLong();
@@ -209,8 +230,8 @@ final class PartitionState implements StateMachine {
         }
         if (version >= HISTORIES_SNAPSHOT_VERSION) {
             streamHistories.readFrom(snapshot);
+            tradeLog.readFrom(snapshot);
         }
-        getEngine().readSnapshot(snapshot);
     }
 
     @Override
@@ -267,6 +288,7 @@ final class PartitionState implements StateMachine {
             if (openBlocks.addReport(session, report)) {
                 getReports(session).addSealedBlock(openBlocks.sealBlock(session, requireNonNull(output)));
             }
+            tradeLog.recordReport(report, requireNonNull(output));
             ClockSteps.Step step = clockSteps.recordReport(report);
             int newSegmentCount = streamHistories.recordReport(report);
             if (listener != null) {

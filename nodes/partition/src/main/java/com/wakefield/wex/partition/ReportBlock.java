@@ -26,11 +26,11 @@ import org.agrona.concurrent.UnsafeBuffer;
  * <p>A report is its fields, compressed by {@link DeltaCodec}. They are 13 words, which leaves four bits of the prefix
  * unused. If the lowest of those is set, a length byte and the report's attributes follow.
  */
-final class ReportBlock {
+public final class ReportBlock {
     static final int CAPACITY = 128;
-    static final int HEADER_LENGTH = Long.BYTES;
-    static final int MAX_REPORT_LENGTH = createCodec().getMaxEncodedLength() + 1 + Attributes.MAX_REPORT_LENGTH;
-    static final int MAX_LENGTH = HEADER_LENGTH + CAPACITY * MAX_REPORT_LENGTH;
+    public static final int HEADER_LENGTH = Long.BYTES;
+    public static final int MAX_REPORT_LENGTH = createCodec().getMaxEncodedLength() + 1 + Attributes.MAX_REPORT_LENGTH;
+    public static final int MAX_LENGTH = HEADER_LENGTH + CAPACITY * MAX_REPORT_LENGTH;
 
     private static final int FLAG_OFFSET = ReportDecoder.BLOCK_LENGTH / Long.BYTES / 2;
     private static final int ATTRIBUTES_FLAG = 0x10;
@@ -39,13 +39,13 @@ final class ReportBlock {
     private final int length;
 
     /** Copies a block, with the padding that decoding reads. */
-    ReportBlock(DirectBuffer source, int offset, int length) {
+    public ReportBlock(DirectBuffer source, int offset, int length) {
         this.length = length;
         buffer = new UnsafeBuffer(new byte[length + MAX_REPORT_LENGTH]);
         buffer.putBytes(0, source, offset, length);
     }
 
-    static DeltaCodec createCodec() {
+    public static DeltaCodec createCodec() {
         return new DeltaCodec(ReportDecoder.BLOCK_LENGTH);
     }
 
@@ -57,7 +57,7 @@ final class ReportBlock {
      * Encodes {@code report} at {@code offset}, and returns its length. {@code array} has the previous report's fields
      * at {@code previousOffset}, and {@link #MAX_REPORT_LENGTH} bytes from {@code offset}.
      */
-    static int encodeReport(ReportDecoder report, byte[] array, int previousOffset, int offset) {
+    public static int encodeReport(ReportDecoder report, byte[] array, int previousOffset, int offset) {
         int length = DeltaCodec.encodeInArray(
                 report.buffer(), report.offset(), ReportDecoder.BLOCK_LENGTH, array, previousOffset, offset);
         int attributesLength = Reports.getFrameLength(report) - Reports.MIN_FRAME_LENGTH;
@@ -75,7 +75,7 @@ final class ReportBlock {
     }
 
     /** Passes each report to {@code listener}. */
-    void decode(DeltaCodec codec, ReportListener listener) {
+    public void decode(DeltaCodec codec, ReportListener listener) {
         ReportEncoder encoder = new ReportEncoder();
         UnsafeBuffer frameBuffer = Reports.allocateFrame(encoder);
         AttributeDecoder attributes = new AttributeDecoder();

@@ -5,13 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.DeltaCodec;
-import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.replication.log.OutputLog;
-import com.wakefield.wex.replication.log.RecordBuffer;
-import com.wakefield.wex.replication.log.SegmentFiles;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
 import java.util.ArrayList;
@@ -186,15 +183,8 @@ final class ReportReplayer {
         }
         loadingReplay = replays.remove();
         loading = true;
-        log.readFiles(files -> loadFromDisk(range, files), false, complete -> onLoaded(replay, range, complete));
+        log.readFiles(range::loadFromDisk, false, complete -> onLoaded(replay, range, complete));
         return true;
-    }
-
-    private static boolean loadFromDisk(BlockRange range, SegmentFiles files) {
-        RecordBuffer records = new RecordBuffer(LogRecord.HEADER_LENGTH + ReportBlock.MAX_LENGTH);
-        return range.load(position -> records.load(files, position, Long.MAX_VALUE) > 0
-                ? Optional.of(records.getRecord(0))
-                : Optional.empty());
     }
 
     private void onLoaded(Replay replay, BlockRange range, boolean complete) {

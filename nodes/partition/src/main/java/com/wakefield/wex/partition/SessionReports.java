@@ -1,16 +1,18 @@
 package com.wakefield.wex.partition;
 
 import com.wakefield.wex.protocol.Recoveries;
+import com.wakefield.wex.replication.log.SegmentFiles;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.function.Consumer;
 import org.agrona.collections.LongArrayList;
 
 /**
  * The index of one session's reports. Full blocks are in the output log, each linked to its predecessor. Memory holds
  * the position of every {@link #BLOCKS_PER_GROUP}th block, so a replay reads only the session's own data.
  */
-final class SessionReports {
+public final class SessionReports {
     private static final int BLOCKS_PER_GROUP = 32;
 
     private final LongArrayList groupEndPositions = new LongArrayList();
@@ -42,6 +44,21 @@ final class SessionReports {
                     firstBlockIndex, (groupIndex + 1L) * BLOCKS_PER_GROUP, groupEndPositions.getLong(groupIndex));
         }
         return new BlockRange(firstBlockIndex, getSealedBlockCount(), lastBlockPosition);
+    }
+
+    /**
+     * Passes the sealed blocks to {@code consumer}, oldest first, and returns false if the output log lacks one. This
+     * blocks.
+     */
+    public boolean readSealedBlocks(SegmentFiles outputFiles, Consumer<ReportBlock> consumer) {
+        for (long blockIndex = 0; blockIndex < sealedBlockCount; blockIndex += BLOCKS_PER_GROUP) {
+            BlockRange range = findBlocks(blockIndex * ReportBlock.CAPACITY + 1);
+            if (!range.loadFromDisk(outputFiles)) {
+                return false;
+            }
+            range.getBlocks().forEach(consumer);
+        }
+        return true;
     }
 
     void writeTo(DataOutput output) throws IOException {

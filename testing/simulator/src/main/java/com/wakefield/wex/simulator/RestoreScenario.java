@@ -13,8 +13,8 @@ import com.wakefield.wex.replication.JournalSummary;
 import com.wakefield.wex.replication.LastRecovery;
 import com.wakefield.wex.replication.RecoveryEvidence;
 import com.wakefield.wex.replication.log.DataIdentity;
-import com.wakefield.wex.replication.log.JournalCopier;
 import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.replication.repair.StoredLogs;
 import com.wakefield.wex.simulator.LedgerMember.StreamKey;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.Simulation;
@@ -209,11 +209,11 @@ final class RestoreScenario {
         ClusterNode source = halted.get(journals.indexOf(best));
         SimulatedDisk copy = source.getHost().getDisk("recovery-" + ++recoveryNumber);
         DataDirectory.assignIdentity(copy, DataIdentity.forNode(cluster.getConfig(), source.getConfig()), sizes);
-        try (JournalCopier copier = new JournalCopier(copy, sizes)) {
-            copier.copyEntries(
-                    source.getDisk(),
-                    random.nextBoolean() ? evidence.findSavedPosition(best) : evidence.findTailEndPosition(best));
-        }
+        StoredLogs.copyPrefix(
+                source.getDisk(),
+                copy,
+                sizes,
+                random.nextBoolean() ? evidence.findSavedPosition(best) : evidence.findTailEndPosition(best));
         DataDirectory.startOperatorHistory(
                 copy, sizes, recoveryNumber, best.lastInputNs(), new UnsafeBuffer(new byte[0]));
         for (ClusterNode replica : halted) {

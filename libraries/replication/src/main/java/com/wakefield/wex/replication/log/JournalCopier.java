@@ -27,7 +27,7 @@ public final class JournalCopier implements AutoCloseable {
         this.targetFiles = new SegmentFiles(target, LogKind.JOURNAL, sizes);
     }
 
-    /** Copies the entries of {@code source} up to {@code endPosition}. Call this once, and first. */
+    /** Copies the next entries of {@code source} up to {@code endPosition}. Call this once, and first. */
     public void copyEntries(Disk source, long endPosition) {
         try (JournalReader reader = new JournalReader(new SegmentFiles(source, LogKind.JOURNAL, sizes), index)) {
             while (reader.getPosition() < endPosition) {

@@ -46,9 +46,14 @@ public final class LogVerifier {
         return Math.max(JournalSyncer.readSyncedEnd(disk).position(), ValueFile.read(disk, SAVED_END_FILE_NAME, 1)[0]);
     }
 
+    /** Returns a position that the journal on {@code disk} is known to have reached. */
+    public static long findExpectedJournalEnd(Disk disk, LogSizes sizes) {
+        return Math.max(readRecordedEnd(disk), findCompressedEnd(disk, LogKind.JOURNAL, sizes));
+    }
+
     /** Verifies checksums and their chain, and passes each entry that starts before {@code limitPosition} on. */
     public static Result verifyJournal(Disk disk, LogSizes sizes, long limitPosition, Consumer<LogRecord> consumer) {
-        long expectedPosition = Math.max(readRecordedEnd(disk), findCompressedEnd(disk, LogKind.JOURNAL, sizes));
+        long expectedPosition = findExpectedJournalEnd(disk, sizes);
         long entryCount = 0;
         try (JournalReader reader = new JournalReader(disk, sizes)) {
             for (LogRecord entry = reader.readEntry();

@@ -143,7 +143,7 @@ public final class SegmentDirectory {
         return disk.openReadOnly(getRawName(position)).map(this::skipHeader);
     }
 
-    Optional<Disk> findArchive() {
+    public Optional<Disk> findArchive() {
         return ArchiveLocation.findArchive(disk);
     }
 

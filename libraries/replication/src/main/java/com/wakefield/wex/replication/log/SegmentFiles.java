@@ -96,6 +96,15 @@ public final class SegmentFiles implements AutoCloseable {
         }
     }
 
+    /** Writes the bytes of a range that {@code source} has, whether or not records start at its ends. */
+    public void copyRange(SegmentFiles source, long startPosition, long endPosition) {
+        ByteBuffer bytes = ByteBuffer.allocate(RecordBuffer.BATCH_LENGTH);
+        for (long position = startPosition; position < endPosition; position += bytes.capacity()) {
+            source.read(bytes.clear().limit((int) Math.min(bytes.capacity(), endPosition - position)), position);
+            write(bytes.flip(), position);
+        }
+    }
+
     /**
      * Makes the raw files of a range, and their directory entries, survive a power loss. Compressed files already do.
      */

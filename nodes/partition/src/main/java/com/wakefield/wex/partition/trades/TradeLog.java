@@ -1,0 +1,96 @@
+package com.wakefield.wex.partition.trades;
+
+import com.wakefield.wex.partition.ReportBlock;
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.replication.log.OutputAppender;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.Arrays;
+import org.agrona.collections.LongArrayList;
+import org.agrona.concurrent.UnsafeBuffer;
+
+/**
+ * The reports of the day's trades, of all sessions and in the journal's order. They are a second copy in the output
+ * log, so they are replicated, repaired and backed up with it. A block has the layout of a {@link ReportBlock} without
+ * a link, and fills a record, since each read of one decompresses 64 KiB.
+ */
+public final class TradeLog {
+    /** The report count of a day that an earlier release began. Its replicas have stored the output without trades. */
+    public static final long NOT_RECORDED = -1;
+
+    private static final int FIRST_RECORDED_ENTRY_VERSION = 4;
+
+    // The array has the fields of the block's last report, or zeros, and then the block.
+    private static final int BLOCK_OFFSET = ReportDecoder.BLOCK_LENGTH;
+    private static final int REPORTS_OFFSET = BLOCK_OFFSET + ReportBlock.HEADER_LENGTH;
+
+    private final byte[] array = new byte[BLOCK_OFFSET + LogRecord.MAX_LENGTH - LogRecord.HEADER_LENGTH];
+    private final UnsafeBuffer buffer = new UnsafeBuffer(array);
+    private final LongArrayList blockPositions = new LongArrayList();
+    private int endOffset = REPORTS_OFFSET;
+    private long reportCount = NOT_RECORDED;
+
+    /** Call this before the reports of {@code entry}. */
+    public void onEntry(LogRecord entry) {
+        if (entry.getPosition() == 0 && entry.getFormatVersion() >= FIRST_RECORDED_ENTRY_VERSION) {
+            reportCount = 0;
+        }
+    }
+
+    /** Ignores a report that is not about a trade. */
+    public void recordReport(ReportDecoder report, OutputAppender output) {
+        if (!isRecorded(report) || reportCount == NOT_RECORDED) {
+            return;
+        }
+        reportCount++;
+        endOffset += ReportBlock.encodeReport(report, array, 0, endOffset);
+        if (array.length - endOffset < ReportBlock.MAX_REPORT_LENGTH) {
+            blockPositions.addLong(output.append(buffer, BLOCK_OFFSET, endOffset - BLOCK_OFFSET));
+            Arrays.fill(array, 0, BLOCK_OFFSET, (byte) 0);
+            endOffset = REPORTS_OFFSET;
+        }
+    }
+
+    public long getReportCount() {
+        return reportCount;
+    }
+
+    public void writeTo(DataOutput output) throws IOException {
+        output.writeLong(reportCount);
+        output.writeInt(blockPositions.size());
+        for (int index = 0; index < blockPositions.size(); index++) {
+            output.writeLong(blockPositions.getLong(index));
+        }
+        output.writeInt(endOffset);
+        output.write(array, 0, endOffset);
+    }
+
+    public void readFrom(DataInput input) throws IOException {
+        reportCount = input.readLong();
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            blockPositions.addLong(input.readLong());
+        }
+        endOffset = input.readInt();
+        input.readFully(array, 0, endOffset);
+    }
+
+    int getSealedBlockCount() {
+        return blockPositions.size();
+    }
+
+    /** Returns the position of a sealed block in the output log. */
+    long getBlockPosition(int blockIndex) {
+        return blockPositions.getLong(blockIndex);
+    }
+
+    byte[] copyOpenBlock() {
+        return Arrays.copyOfRange(array, BLOCK_OFFSET, endOffset);
+    }
+
+    private static boolean isRecorded(ReportDecoder report) {
+        return report.reportType() == ReportType.FILLED || report.reportType() == ReportType.BROKEN;
+    }
+}

@@ -1,0 +1,61 @@
+package com.wakefield.wex.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.config.ClusterDay;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A day with many snapshots, report blocks and trade blocks. */
+class LongDayIT extends SystemTestBase {
+    private static final String RECOVER = "admin recover-partition --dir D --partition 0";
+
+    @Test
+    void shouldRecoverExportAndPrintReportsWithoutReplayingTheDay() throws IOException {
+        createCluster("--partitions 1 --publishers 1 --sessions 2 --set snapshot_interval_bytes=100000");
+        int tradingDay = loadClusterConfig().tradingDay();
+        runWex("load --dir D --output O --profile steady --rate 10000 --seconds 4 --subscribers 0 --no-warm-up");
+        runWex("cluster stop --dir D");
+        String proposal = runWex(RECOVER);
+
+        runWex(RECOVER + " --void-tail"
+                + proposal.substring(proposal.lastIndexOf(" --confirm ")).stripTrailing());
+
+        assertThat(Files.readString(workingDirectory.resolve("D/logs/replica-0-0.log")))
+                .containsPattern("loaded the state at position [1-9]");
+        runWex("cluster start --dir D");
+        List<String> rows = Files.readAllLines(
+                workingDirectory.resolve(runWex("admin close --dir D").strip()));
+        String firstReports = runWex("order reports --dir D --session 1");
+        List<String> expectedMatchIds = Pattern.compile("(?m)^filled .*match_id=(\\d+)")
+                .matcher(firstReports + runWex("order reports --dir D --session 2"))
+                .results()
+                .map(match -> match.group(1))
+                .distinct()
+                .sorted((first, second) -> Long.compare(Long.parseLong(first), Long.parseLong(second)))
+                .toList();
+        assertThat(rows.stream().skip(1).map(row -> row.split(",")[1]).toList())
+                .hasSizeGreaterThan(500)
+                .isEqualTo(expectedMatchIds);
+
+        runWex("admin next-day --dir D " + ClusterDay.parseDate(tradingDay).plusDays(1));
+        String pastDayCommand = "order reports --dir D/days/" + tradingDay + " --session 1";
+        assertThat(runWex(pastDayCommand)).isEqualTo(firstReports);
+        deleteOutputLogs(workingDirectory.resolve("D/data/" + tradingDay));
+        assertThat(runWex(pastDayCommand)).isEqualTo(firstReports);
+    }
+
+    private static void deleteOutputLogs(Path directory) throws IOException {
+        try (Stream<Path> files = Files.walk(directory)) {
+            for (Path file : files.filter(path -> path.getFileName().toString().startsWith("output-"))
+                    .toList()) {
+                Files.delete(file);
+            }
+        }
+    }
+}
