@@ -25,6 +25,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [two-order-limits](two-order-limits.md) | A queue limit on running clocks, and a deadline for everything else |
 | [network-cuts](network-cuts.md) | Reaching a primary through its backups, and when to ask members to move |
 | [write-pacing](write-pacing.md) | Packet budgets and compression on virtual networks |
+| [flush-policy](flush-policy.md) | Batching writes by load on every network, sleeping under load, and why there is no native transport |
 | [message-versions](message-versions.md) | Optional fields without a longer frame header |
 | [stale-orders-in-the-library](stale-orders-in-the-library.md) | Orders that wait for a login, and mass cancels that do not know the mark |
 | [logins-and-resends](logins-and-resends.md) | Fencing resends and confirming logins per partition, so that gateways store nothing |

@@ -27,7 +27,6 @@ import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.Connector;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.Pacing;
 import com.wakefield.wex.transport.Timer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -39,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 /** Keeps a session logged in at some gateway: numbers its logins, resumes its streams and resends its requests. */
 final class SessionConnection implements ConnectionHandler {
     private static final ConnectionOptions CONNECTION_OPTIONS =
-            new ConnectionOptions(256 * 1024, 512 << 20, SECONDS.toNanos(1) / 2, SECONDS.toNanos(2), Pacing.SESSION);
+            new ConnectionOptions(256 * 1024, 512 << 20, SECONDS.toNanos(1) / 2, SECONDS.toNanos(2), true);
 
     /** How soon the listener hears of an order that became stale while the session was not logged in. */
     private static final long STALE_ORDER_POLL_INTERVAL_NS = MILLISECONDS.toNanos(100);

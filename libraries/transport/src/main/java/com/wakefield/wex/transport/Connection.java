@@ -69,12 +69,7 @@ public final class Connection {
         this.handler = handshake;
         this.input = new ConnectionInput(loop, socket, loop.getFrameReader(), this, this::dispatchFrame);
         input.setMaxFrameLength(MAX_HANDSHAKE_FRAME_LENGTH);
-        this.output = new ConnectionOutput(
-                socket,
-                loop.getFlushScheduler(),
-                loop::getCompressor,
-                options.pacing().getWriteCostNs(),
-                socketHandler);
+        this.output = new ConnectionOutput(socket, loop.getFlushScheduler(), loop::getCompressor, socketHandler);
         this.outputBuffer = output.getBuffer();
         this.probe = new RoundTripProbe(this, output);
         this.lastFrameNs = loop.refreshTime();
@@ -165,9 +160,7 @@ public final class Connection {
         return output.isBlocked();
     }
 
-    /**
-     * Makes the event loop write this connection first and pace it separately, because it carries the traffic of many.
-     */
+    /** Makes the event loop write this connection first and batch it less, because it carries the traffic of many. */
     public void prioritize() {
         output.prioritize();
     }
@@ -195,12 +188,19 @@ public final class Connection {
         idleTimeoutNs = timeoutNs;
     }
 
+    /** Replaces {@link ConnectionOptions#heartbeatIntervalNs} as the interval of the heartbeats. */
+    public void setHeartbeatIntervalNs(long intervalNs) {
+        if (state != State.CLOSED) {
+            heartbeatTimer.scheduleRepeating(intervalNs);
+        }
+    }
+
     /** Writes pending output now instead of at the end of the iteration. */
     public void flush() {
         output.flush();
     }
 
-    /** Like {@link #flush}, but leaves the output of a paced connection for the next round. */
+    /** Like {@link #flush}, but leaves output that a busy loop holds back to combine it with more. */
     public void flushUnlessPaced() {
         output.flushIfDue();
     }
@@ -296,7 +296,7 @@ public final class Connection {
             closeSocket(disconnect.reason(), frame.getPayloadText(disconnect));
         } else if (frame.getType() != HeartbeatDecoder.TEMPLATE_ID) {
             handler.onFrame(this, frame);
-        } else if (state == State.OPEN && options.pacing() != Pacing.NONE) {
+        } else if (state == State.OPEN && options.measuresRoundTrip()) {
             probe.onHeartbeat(frame, loop.getNowNs());
         }
     }
@@ -315,7 +315,7 @@ public final class Connection {
 
     private void checkHeartbeats() {
         if (startsProbes && state == State.OPEN) {
-            probe.startUnlessPending(loop.getNowNs());
+            probe.startIfDue(loop.getNowNs());
         }
         if (input.isEnabled() && loop.getWorkStartNs() - lastFrameNs > idleTimeoutNs) {
             String expected = state == State.OPEN ? "message" : "handshake";

@@ -10,16 +10,25 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param maxPendingBytes the connection is closed if its unsent output grows past this
  * @param heartbeatIntervalNs a heartbeat is sent after each such interval without output
  * @param idleTimeoutNs the connection is closed after this long without input, or without finishing its handshake
- * @param pacing how far a busy event loop may delay and combine writes if the network is slow
+ * @param measuresRoundTrip whether the ends exchange probes, and compress and batch more if the path is slow
  */
 public record ConnectionOptions(
-        int maxFrameLength, int maxPendingBytes, long heartbeatIntervalNs, long idleTimeoutNs, Pacing pacing) {
+        int maxFrameLength,
+        int maxPendingBytes,
+        long heartbeatIntervalNs,
+        long idleTimeoutNs,
+        boolean measuresRoundTrip) {
     /** For links between the nodes of a cluster. */
-    public static final ConnectionOptions INTERNAL = new ConnectionOptions(
-            256 * 1024, 64 << 20, MILLISECONDS.toNanos(250), SECONDS.toNanos(3), Pacing.NODE_LINK);
+    public static final ConnectionOptions INTERNAL =
+            new ConnectionOptions(256 * 1024, 64 << 20, MILLISECONDS.toNanos(250), SECONDS.toNanos(3), true);
 
-    /** Creates the options of a connection that is never paced. */
+    public ConnectionOptions(
+            int maxFrameLength, int maxPendingBytes, long heartbeatIntervalNs, long idleTimeoutNs, Pacing pacing) {
+        this(maxFrameLength, maxPendingBytes, heartbeatIntervalNs, idleTimeoutNs, pacing == Pacing.SESSION);
+    }
+
+    /** Creates the options of a connection that does not measure its round trip. */
     public ConnectionOptions(int maxFrameLength, int maxPendingBytes, long heartbeatIntervalNs, long idleTimeoutNs) {
-        this(maxFrameLength, maxPendingBytes, heartbeatIntervalNs, idleTimeoutNs, Pacing.NONE);
+        this(maxFrameLength, maxPendingBytes, heartbeatIntervalNs, idleTimeoutNs, false);
     }
 }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The single thread of a node or client. Each iteration reads the ready sockets, runs due timers and agents, and then
- * writes each connection's output once. Batching therefore grows with load and needs no timer.
+ * writes the connections that the {@link FlushScheduler} finds due.
  *
  * <p>Only {@link #execute} is thread-safe. An exception propagates to the caller, because a node with a broken
  * invariant must stop, unless it is a frame handler's {@code ProtocolException} or {@linkplain Network#listen concerns
@@ -32,6 +32,12 @@ public final class EventLoop implements AutoCloseable {
     private static final long MIN_ROUNDED_DELAY_NS = MILLISECONDS.toNanos(10);
     private static final long PAUSE_DETECTION_INTERVAL_NS = MILLISECONDS.toNanos(1);
     private static final long MAX_WAKE_UP_DELAY_NS = MICROSECONDS.toNanos(500);
+    /** Linux adds a timer slack of 50 µs. A blocking poll would instead cost a wake-up for each arriving packet. */
+    private static final long BATCHING_SLEEP_NS = MICROSECONDS.toNanos(50);
+
+    /** From this write interval on, a sleep is a small part of the delay, and replaces spinning too. */
+    private static final long MIN_SLEEPING_WRITE_INTERVAL_NS = MICROSECONDS.toNanos(150);
+
     private static final long POLLING = Long.MAX_VALUE;
 
     private final Platform platform;
@@ -207,7 +213,7 @@ public final class EventLoop implements AutoCloseable {
         ClientHandshake handshake = new ClientHandshake(signer, getRandom(), credentials, nodeIdentity, handler);
         Endpoint target = redirects.resolveEndpoint(endpoint);
         Connection connection = new Connection(this, network.connect(target), options, handshake);
-        if (options.pacing() != Pacing.NONE && !Endpoint.isLoopback(target.host())) {
+        if (options.measuresRoundTrip()) {
             connection.enableProbes();
         }
         return connection;
@@ -220,16 +226,24 @@ public final class EventLoop implements AutoCloseable {
      */
     public void runUntil(BooleanSupplier stopCondition, long spinNs) {
         long lastWorkNs = refreshTime();
+        boolean idle = false;
         while (!stopCondition.getAsBoolean()) {
-            if (runOnce(nowNs - lastWorkNs <= spinNs ? 0 : getMaxSleepNs()) > 0) {
+            boolean waits = idle && (nowNs - lastWorkNs >= spinNs || isBatching());
+            idle = runOnce(waits ? getMaxSleepNs() : 0) == 0;
+            if (!idle) {
                 lastWorkNs = nowNs;
             }
         }
     }
 
+    /** Returns whether this loop writes so often that it should sleep briefly when it has no work, and not spin. */
+    public boolean isBatching() {
+        return flushScheduler.computeOrdinaryIntervalNs() >= MIN_SLEEPING_WRITE_INTERVAL_NS;
+    }
+
     /** Runs one iteration, waiting up to {@code maxWaitNs} for work. A positive result means that more may be ready. */
     public int runOnce(long maxWaitNs) {
-        int workCount = pollNetwork(maxWaitNs);
+        int workCount = pollNetwork(maxWaitNs > 0 && trySleepForBatch() ? 0 : maxWaitNs);
         for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
             task.run();
             refreshTime();
@@ -273,12 +287,12 @@ public final class EventLoop implements AutoCloseable {
         return nowNs;
     }
 
-    /** Loads what a paced connection would otherwise load on first use, in the middle of trading. */
+    /** Loads what a compressed connection would otherwise load on first use, in the middle of trading. */
     public void loadNativeLibraries() {
         getCompressor();
     }
 
-    /** The first call loads a native library, which a loop without paced connections does not need. */
+    /** The first call loads a native library, which a loop without compressed connections does not need. */
     FrameCompressor getCompressor() {
         if (compressor == null) {
             compressor = new FrameCompressor();
@@ -318,6 +332,15 @@ public final class EventLoop implements AutoCloseable {
     private long getNextTimerDeadlineNs() {
         Timer timer = timers.peek();
         return timer == null ? Timer.NEVER : timer.getQueuedDeadlineNs();
+    }
+
+    /** Sleeps without watching the sockets. Their input counts as waiting meanwhile. */
+    private boolean trySleepForBatch() {
+        boolean expectsWorkSoon = flushScheduler.getDeadlineNs() != Timer.NEVER || isBatching();
+        if (expectsWorkSoon && getNextDeadlineNs() > nowNs) {
+            clock.sleepUntil(nowNs + BATCHING_SLEEP_NS);
+        }
+        return expectsWorkSoon;
     }
 
     private int pollNetwork(long maxWaitNs) {

@@ -26,6 +26,12 @@ final class GatewayRoutes {
     /** Gateways also try a backup during a mere delay, and return when it ends. */
     private static final int HANDOVER_CHECK_COUNT = 3;
 
+    /**
+     * Exceeds a probe interval plus the time in which a primary without backups steps down. So the last count of a
+     * primary that a split has cut off still includes the gateways on the other side.
+     */
+    private static final long GATEWAY_TIMEOUT_NS = 3 * Timeouts.DEFAULTS.idleProbeIntervalNs();
+
     private static final int DIRECT = 0;
 
     /** {@code firstHop} is as in {@code OpenLink}. */
@@ -55,8 +61,7 @@ final class GatewayRoutes {
     int countRunningGateways() {
         int count = 0;
         for (Connection connection : currentConnections) {
-            count +=
-                    loop.getNowNs() - connection.getLastFrameNs() < 2 * Timeouts.DEFAULTS.idleProbeIntervalNs() ? 1 : 0;
+            count += loop.getNowNs() - connection.getLastFrameNs() < GATEWAY_TIMEOUT_NS ? 1 : 0;
         }
         return disconnectMonitor.isAwaitingGateways() ? 0 : count;
     }

@@ -8,18 +8,25 @@ import java.util.concurrent.atomic.AtomicLong;
  * Finds the longest time during which one partition was being sent orders and acknowledged none. A gap starts with the
  * first request after an acknowledgement, on any session, and ends with the next acknowledgement.
  *
- * <p>All sending threads share one instance without a lock. They pass their event loop's cached time, so a batch of
- * messages causes one write.
+ * <p>All sending threads share one instance without a lock. Each write moves a cache line between cores, so they pass
+ * times through {@link #roundTime}, which limits the rate of writes whatever the rate of messages.
  */
 final class AckGapTracker {
     /** If every request was refused and none follows within this time, the partition is no longer being sent orders. */
     private static final long IDLE_TIMEOUT_NS = SECONDS.toNanos(1);
+
+    /** A power of 2. A gap is wrong by less than this. */
+    private static final long RESOLUTION_NS = 128 * 1024;
 
     private final AtomicLong gapStartNs = new AtomicLong(-1);
     private final AtomicLong lastAckNs = new AtomicLong(-1);
     private final AtomicLong lastSendNs = new AtomicLong(-1);
     private final AtomicLong lastRefusalNs = new AtomicLong(-1);
     private final AtomicLong maxGapNs = new AtomicLong();
+
+    static long roundTime(long nowNs) {
+        return nowNs & -RESOLUTION_NS;
+    }
 
     void onSend(long nowNs) {
         long previousSendNs = lastSendNs.get();

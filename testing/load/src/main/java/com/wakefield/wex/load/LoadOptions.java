@@ -167,8 +167,8 @@ public final class LoadOptions {
     @Option(
             names = "--write-interval-us",
             paramLabel = "N",
-            description = "The least time between a thread's batches (default: 0 on loopback, otherwise "
-                    + SenderSettings.REMOTE_WRITE_INTERVAL_US + ").")
+            description = "The least time between a thread's batches (default: "
+                    + SenderSettings.REMOTE_FIX_WRITE_INTERVAL_US + " with remote FIX sessions, otherwise 0).")
     @Nullable
     Integer writeIntervalUs;
 

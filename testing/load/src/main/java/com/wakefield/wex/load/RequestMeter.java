@@ -101,7 +101,7 @@ final class RequestMeter {
             lastPeakSendNs = nowNs;
         }
         if (partition >= 0) {
-            gapTrackers[partition].onSend(nowNs);
+            gapTrackers[partition].onSend(AckGapTracker.roundTime(nowNs));
         }
     }
 
@@ -133,7 +133,7 @@ final class RequestMeter {
             incrementCount(Counter.EFFECTIVE_AT_PEAK);
         }
         if (answer.reportSequence() != 0) {
-            gapTrackers[answer.partition()].onAck(nowNs);
+            gapTrackers[answer.partition()].onAck(AckGapTracker.roundTime(nowNs));
         }
     }
 
@@ -145,7 +145,7 @@ final class RequestMeter {
     private void recordRefusal(Series series, PendingRequests request, long nowNs) {
         recordValue(series, Latencies.INFINITE_US);
         if (request.getPartition() >= 0) {
-            gapTrackers[request.getPartition()].onRefusal(nowNs);
+            gapTrackers[request.getPartition()].onRefusal(AckGapTracker.roundTime(nowNs));
         }
     }
 

@@ -134,7 +134,7 @@ final class Sender implements Runnable {
         if (idle && waitNs > 2 * SELECT_RESOLUTION_NS) {
             return loop.runOnce(waitNs - 2 * SELECT_RESOLUTION_NS);
         }
-        if (idle && !settings.spin()) {
+        if (idle && (!settings.spin() || loop.isBatching())) {
             LockSupport.parkNanos(waitNs > 0 ? Math.min(waitNs, MAX_PARK_NS) : MAX_PARK_NS);
         }
         return loop.runOnce(0);

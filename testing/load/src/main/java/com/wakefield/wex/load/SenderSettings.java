@@ -18,8 +18,8 @@ record SenderSettings(
         boolean timesFixOrders,
         CpuPlan cpuPlan) {
 
-    /** A sender does not notice what its packets cost a virtual network, so it has to limit their rate itself. */
-    static final int REMOTE_WRITE_INTERVAL_US = 250;
+    /** Limits the packet rate of FIX sessions on a virtual network. The client library limits that of native ones. */
+    static final int REMOTE_FIX_WRITE_INTERVAL_US = 250;
 
     /** A FIX order states no deadline, which so starts only when the sender's kernel has delivered it. */
     static final int DEFAULT_MAX_TRANSIT_MS = 5;
@@ -41,10 +41,13 @@ record SenderSettings(
                 isLocal ? CpuPlan.forHost(config.nodes(), config.nodes().get(0).host(), coreCount) : CpuPlan.SHARED;
         boolean spin = requireNonNullElse(options.spin, cpuPlan.dedicatedCpuCount() > 0);
 
+        boolean hasFixSession = sessions.stream()
+                .anyMatch(session -> session.account().protocol().isFix());
         return new SenderSettings(
                 threadCount,
                 spin,
-                requireNonNullElse(options.writeIntervalUs, isLocal ? 0 : REMOTE_WRITE_INTERVAL_US),
+                requireNonNullElse(
+                        options.writeIntervalUs, isLocal || !hasFixSession ? 0 : REMOTE_FIX_WRITE_INTERVAL_US),
                 options.timeoutSeconds,
                 requireNonNullElse(options.maxTransitMs, DEFAULT_MAX_TRANSIT_MS)
                         + config.settings().transitAllowanceMs(),

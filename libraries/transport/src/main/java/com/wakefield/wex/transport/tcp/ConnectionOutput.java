@@ -1,5 +1,7 @@
 package com.wakefield.wex.transport.tcp;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import com.wakefield.wex.transport.OutputBuffer;
 import com.wakefield.wex.transport.Socket;
 import java.io.IOException;
@@ -9,21 +11,28 @@ import org.jspecify.annotations.Nullable;
 
 /** The sending half of a connection: buffers its frames, compresses them on a slow network, and writes them. */
 public final class ConnectionOutput {
+    /** A path that is never faster is not a LAN, so its bandwidth is taken to cost more than the CPU time of LZ4. */
+    private static final long MIN_COMPRESSED_ROUND_TRIP_NS = MICROSECONDS.toNanos(400);
+
+    /** The cost of a longer write is that of its bytes, so waiting for more would save nothing. */
+    private static final int FULL_BATCH_LENGTH = 32 * 1024;
+
     private final Socket socket;
     private final FlushScheduler scheduler;
     private final Supplier<FrameCompressor> compressorSupplier;
-    private final long writeCostNs;
     private final Owner owner;
     private final OutputBuffer buffer = new OutputBuffer();
     private @Nullable FrameCompressor compressor;
     private @Nullable Consumer<OutputBuffer> writeListener;
+    private FlushScheduler.Group group;
     private boolean flushScheduled;
-    private boolean prioritized;
     private boolean blocked;
     private boolean closed;
     private int bytesSinceLastWrite;
     private long writtenBytes;
     private long writeCount;
+    private long lastWriteNs = Long.MIN_VALUE;
+    private long roundTripNs;
 
     /** The connection's reactions to the outcome of a write. */
     public interface Owner {
@@ -35,15 +44,11 @@ public final class ConnectionOutput {
     }
 
     public ConnectionOutput(
-            Socket socket,
-            FlushScheduler scheduler,
-            Supplier<FrameCompressor> compressorSupplier,
-            long writeCostNs,
-            Owner owner) {
+            Socket socket, FlushScheduler scheduler, Supplier<FrameCompressor> compressorSupplier, Owner owner) {
         this.socket = socket;
         this.scheduler = scheduler;
         this.compressorSupplier = compressorSupplier;
-        this.writeCostNs = writeCostNs;
+        this.group = scheduler.getGroup(false);
         this.owner = owner;
     }
 
@@ -57,7 +62,7 @@ public final class ConnectionOutput {
             buffer.clear();
         } else if (!flushScheduled) {
             flushScheduled = true;
-            scheduler.scheduleFlush(this, prioritized);
+            group.scheduleFlush(this);
         }
         bytesSinceLastWrite += length;
         return buffer.claim(length);
@@ -78,7 +83,7 @@ public final class ConnectionOutput {
     }
 
     public void prioritize() {
-        prioritized = true;
+        group = scheduler.getGroup(true);
     }
 
     public void setWriteListener(Consumer<OutputBuffer> listener) {
@@ -94,7 +99,7 @@ public final class ConnectionOutput {
 
     /** Like {@link #flush}, but leaves the output that the {@link FlushPolicy} holds back. */
     public void flushIfDue() {
-        if (!isPaced()) {
+        if (computeFlushTimeNs() <= scheduler.getNowNs()) {
             flush();
         }
     }
@@ -130,6 +135,8 @@ public final class ConnectionOutput {
             owner.onWriteFailure();
         }
         writeCount++;
+        lastWriteNs = scheduler.getNowNs();
+        group.getPolicy().recordWrite();
     }
 
     /** Makes this discard all later output. */
@@ -137,17 +144,22 @@ public final class ConnectionOutput {
         closed = true;
     }
 
-    void setRoundTripNs(long roundTripNs) {
-        compressor = roundTripNs >= FlushPolicy.MIN_PACED_ROUND_TRIP_NS ? compressorSupplier.get() : null;
+    /** {@code lowestNs} is that of the network, and {@code recentNs} also shows a peer that has become slow. */
+    void setRoundTrips(long lowestNs, long recentNs) {
+        compressor = lowestNs >= MIN_COMPRESSED_ROUND_TRIP_NS ? compressorSupplier.get() : null;
+        roundTripNs = recentNs;
     }
 
-    /** A connection has a compressor exactly while it is paced. */
-    boolean isPaced() {
-        return compressor != null;
+    /** Makes the pending output due in this iteration. */
+    void expedite() {
+        lastWriteNs = Long.MIN_VALUE;
     }
 
-    long getWriteCostNs() {
-        return writeCostNs;
+    /** Returns when the scheduler calls {@link #runScheduledFlush}, which is at once if that would write nothing. */
+    long computeFlushTimeNs() {
+        return bytesSinceLastWrite == 0 || bytesSinceLastWrite >= FULL_BATCH_LENGTH || blocked || closed
+                ? Long.MIN_VALUE
+                : lastWriteNs + group.getPolicy().computeIntervalNs(roundTripNs);
     }
 
     void runScheduledFlush() {

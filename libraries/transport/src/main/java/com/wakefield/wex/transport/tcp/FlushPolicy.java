@@ -1,34 +1,51 @@
 package com.wakefield.wex.transport.tcp;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.wakefield.wex.transport.timing.OrderLimits;
 
 /**
- * Limits the packet rate of one event loop on a slow network. Paced connections are written together, in rounds. Each
- * round is charged an estimate of its cost, and the next one waits until that time has passed. See
- * journal/write-pacing.md.
+ * Chooses the least interval between two writes of a connection, from the recent write rate of a group of connections.
+ * It is 0 at a low rate, and then rises in proportion to the rate. Each of {@code n} busy connections is so written at
+ * an interval that grows with the square root of {@code n}, which minimizes a weighted sum of delay and CPU time. A
+ * connection that was quiet for an interval is written at once. See journal/flush-policy.md.
  */
 final class FlushPolicy {
-    /** Faster connections are never paced: the delay would be a large share of their latency. */
-    static final long MIN_PACED_ROUND_TRIP_NS = MICROSECONDS.toNanos(400);
+    /** The CPU time of a small write. It is not measured: a virtual network spends its part after the call returns. */
+    private static final long WRITE_COST_NS = MICROSECONDS.toNanos(5);
 
-    private static final long ROUND_COST_NS = MICROSECONDS.toNanos(150);
+    /** The interval on a network without delay, if writes took all of the thread's time. */
+    private static final long FULL_LOAD_INTERVAL_NS = MILLISECONDS.toNanos(2);
 
-    /** Lets a few rounds follow each other without a delay. */
-    private static final long BURST_ALLOWANCE_NS = MICROSECONDS.toNanos(500);
+    /** Is subtracted from every interval, so that light traffic is never delayed. */
+    private static final long IDLE_ALLOWANCE_NS = MICROSECONDS.toNanos(150);
 
-    private long pendingCostNs;
-    private long nextRoundNs = Long.MIN_VALUE;
+    /** The wait of an order on its way to the primary counts against the queue limit. */
+    private static final long MAX_INTERVAL_NS = OrderLimits.MAX_QUEUED_NS / 3;
 
-    void addPendingWrite(long costNs) {
-        pendingCostNs += costNs;
+    /** Several of the longest intervals, so that one burst does not delay what follows it. */
+    private static final double AVERAGING_TIME_NS = 4.0 * MAX_INTERVAL_NS;
+
+    /** The moving average of the share of time that writes take. */
+    private double load;
+
+    private long updateNs;
+
+    void recordWrite() {
+        load += WRITE_COST_NS / AVERAGING_TIME_NS;
     }
 
-    long getNextRoundNs() {
-        return nextRoundNs;
+    void advanceTo(long nowNs) {
+        double decay = 1 - (nowNs - updateNs) / AVERAGING_TIME_NS;
+        // Rounding down to 0 avoids the slow arithmetic of subnormal numbers.
+        load = load * decay < 1e-6 ? 0 : load * decay;
+        updateNs = nowNs;
     }
 
-    void startRound(long nowNs) {
-        nextRoundNs = Math.max(nextRoundNs, nowNs - BURST_ALLOWANCE_NS) + ROUND_COST_NS + pendingCostNs;
-        pendingCostNs = 0;
+    /** A longer {@code roundTripNs} means a costlier packet or a slower peer, and a delay matters less beside it. */
+    long computeIntervalNs(long roundTripNs) {
+        long intervalNs = (long) (load * (FULL_LOAD_INTERVAL_NS + 2 * roundTripNs)) - IDLE_ALLOWANCE_NS;
+        return Math.max(0, Math.min(intervalNs, MAX_INTERVAL_NS));
     }
 }

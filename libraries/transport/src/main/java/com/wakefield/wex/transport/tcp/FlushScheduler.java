@@ -3,12 +3,15 @@ package com.wakefield.wex.transport.tcp;
 import com.wakefield.wex.transport.EventLoop;
 import java.util.ArrayDeque;
 
-/** Writes the connections of one event loop that have pending output, when their {@link FlushPolicy} allows it. */
+/**
+ * Writes the connections of one event loop that have pending output, when a {@link FlushPolicy} allows it. Prioritized
+ * connections come first and have their own policy, so the many sessions of a gateway do not delay its few links.
+ */
 public final class FlushScheduler {
     private final EventLoop loop;
-    private final ArrayDeque<ConnectionOutput> unpacedOutputs = new ArrayDeque<>();
-    private final PacedQueue prioritizedQueue = new PacedQueue();
-    private final PacedQueue ordinaryQueue = new PacedQueue();
+    private final Group prioritizedGroup = new Group();
+    private final Group ordinaryGroup = new Group();
+    private long deadlineNs = Long.MAX_VALUE;
 
     public FlushScheduler(EventLoop loop) {
         this.loop = loop;
@@ -16,51 +19,58 @@ public final class FlushScheduler {
 
     /** Returns the time of the next write, or {@code Long.MAX_VALUE} if there is no pending output. */
     public long getDeadlineNs() {
-        return unpacedOutputs.isEmpty()
-                ? Math.min(prioritizedQueue.getDeadlineNs(), ordinaryQueue.getDeadlineNs())
-                : loop.getNowNs();
+        return deadlineNs;
+    }
+
+    /** Returns the interval between the writes of a busy connection that is neither prioritized nor distant. */
+    public long computeOrdinaryIntervalNs() {
+        return ordinaryGroup.policy.computeIntervalNs(0);
     }
 
     /** Writes the connections that are due, and returns their number. */
     public int flushDueOutputs() {
-        return prioritizedQueue.flushIfDue() + ordinaryQueue.flushIfDue() + flushAll(unpacedOutputs);
+        deadlineNs = Long.MAX_VALUE;
+        return prioritizedGroup.flushDueOutputs() + ordinaryGroup.flushDueOutputs();
     }
 
-    void scheduleFlush(ConnectionOutput output, boolean prioritized) {
-        if (output.isPaced()) {
-            PacedQueue queue = prioritized ? prioritizedQueue : ordinaryQueue;
-            queue.outputs.add(output);
-            queue.policy.addPendingWrite(output.getWriteCostNs());
-        } else if (prioritized) {
-            unpacedOutputs.addFirst(output);
-        } else {
-            unpacedOutputs.addLast(output);
-        }
+    long getNowNs() {
+        return loop.getNowNs();
     }
 
-    private int flushAll(ArrayDeque<ConnectionOutput> outputs) {
-        int outputCount = outputs.size();
-        for (ConnectionOutput output = outputs.poll(); output != null; output = outputs.poll()) {
-            output.runScheduledFlush();
-            loop.refreshTime();
-        }
-        return outputCount;
+    Group getGroup(boolean prioritized) {
+        return prioritized ? prioritizedGroup : ordinaryGroup;
     }
 
-    private final class PacedQueue {
-        private final ArrayDeque<ConnectionOutput> outputs = new ArrayDeque<>();
+    /** The connections that share a policy. Only those with pending output cost any work. */
+    final class Group {
+        private final ArrayDeque<ConnectionOutput> pendingOutputs = new ArrayDeque<>();
         private final FlushPolicy policy = new FlushPolicy();
 
-        long getDeadlineNs() {
-            return outputs.isEmpty() ? Long.MAX_VALUE : Math.max(loop.getNowNs(), policy.getNextRoundNs());
+        FlushPolicy getPolicy() {
+            return policy;
         }
 
-        int flushIfDue() {
-            if (getDeadlineNs() > loop.getNowNs()) {
-                return 0;
+        void scheduleFlush(ConnectionOutput output) {
+            pendingOutputs.add(output);
+            deadlineNs = Math.min(deadlineNs, loop.getNowNs());
+        }
+
+        private int flushDueOutputs() {
+            policy.advanceTo(loop.getNowNs());
+            int flushedCount = 0;
+            for (int remainingCount = pendingOutputs.size(); remainingCount > 0; remainingCount--) {
+                ConnectionOutput output = pendingOutputs.remove();
+                long dueNs = output.computeFlushTimeNs();
+                if (dueNs > loop.getNowNs()) {
+                    pendingOutputs.add(output);
+                    deadlineNs = Math.min(deadlineNs, dueNs);
+                } else {
+                    output.runScheduledFlush();
+                    loop.refreshTime();
+                    flushedCount++;
+                }
             }
-            policy.startRound(loop.getNowNs());
-            return flushAll(outputs);
+            return flushedCount;
         }
     }
 }

@@ -17,7 +17,7 @@ public final class FrameCompressor {
     /** Shorter runs have too little repetition, and their cost is that of the packet. */
     static final int MIN_RUN_LENGTH = 1024;
 
-    /** Below the longest frame that any connection with pacing accepts. */
+    /** Below the longest frame that any connection that measures its round trip accepts. */
     private static final int MAX_RUN_LENGTH = 60_000;
 
     /** More than LZ4 can make of a run. */

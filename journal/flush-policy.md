@@ -1,0 +1,68 @@
+# One flush policy
+
+The problem: gateways and the load generator took 16 of the surge's 27 cores. On loopback nothing limited their writes, so each loop ran flat out whatever its load, and
+a faster loop only made smaller batches. Slow networks had a separate mechanism, with three constants fitted to one of them ([write pacing](write-pacing.md)).
+
+All cluster figures are for half the surge on 16 cores: 750,000 messages/s, 300 sessions, 4 gateways, 4 sending threads and one partition. Other builds and clusters used the machine's
+other 16 cores and its disk, so CPU time and write rates compare well, and latencies only within one table.
+
+## Where the time goes
+
+A sending thread spent 54.5% of its samples in `write`, 9.1% in `read`, 4.2% in `epoll_wait` and 24% in its own and the library's code. So a write costs about 7 µs, and a read 2.
+
+Could a call be cheaper? Two C threads with 75 sockets, an eighth of the surge, and a round every 400 µs; µs per call, two runs, on the sending side:
+
+| Variant | Write | Read | `epoll_wait`, per read |
+|---|---|---|---|
+| As the JDK does it, on IPv4 | 3.6, 4.2 | 1.6, 2.0 | 0.32, 0.38 |
+| On a dual-stack socket | 3.7, 3.2 | 1.6, 1.5 | 0.31, 0.28 |
+| Reno instead of BBR | 3.8, 3.7 | 1.7, 1.5 | 0.39, 0.31 |
+| Edge-triggered | 3.6, 4.1 | 1.6, 1.6 | 0.24, 0.26 |
+| `send` and `recv` | 3.5, 3.2 | 1.6, 1.5 | 0.30, 0.31 |
+| Sleeping between rounds | 4.8, 4.1 | 2.2, 1.8 | 0.45, 0.39 |
+
+No option matters. The kernel's profile is flat: no function has 6%, and entering the kernel has 1.7%, which is all that io_uring could save.
+
+**A native transport does not pay.** NIO's locks and layers are 1.5% of the sending thread, and the selector's 2%. One thread that wrote, polled and read 75 socket pairs took a median of
+4.62 µs per pair with NIO, and 4.45 with Netty's epoll calls (seven alternated runs: 4.33-5.52 and 4.02-5.47). That does not justify native code in members' programs.
+
+So only the number of writes can fall. With Zipf sessions it falls with the logarithm of the interval: 579,000/s each way at 200 µs, 445,000 at 400 µs, and 286,000 at 1 ms.
+
+## Design
+
+| Question | Options | Choice |
+|---|---|---|
+| What waits | All connections, for the next round; each until an interval after its own last write | Each. By calculation that needs 12% fewer writes at the same interval, and a quiet session never waits |
+| The interval | A budget of writes per second; proportional to the write rate | Proportional. Since the rate falls only logarithmically, a budget 10% too low makes the interval a quarter longer |
+| A write's cost | Measured; a constant | A constant. A tunnel spends its part after the call, and a pause inside a call would lengthen every interval |
+| Slow networks and peers | A switch at one round trip; a term in the formula | The term: the interval grows with the connection's lowest recent round trip |
+| An idle loop under load | Spin; block in the selector; sleep 0.1 ms without watching the sockets | Sleep. Packets arrive every 15 µs, so a spinning loop never stops, and a blocked one costs each sender a wake-up |
+
+Round-trip probes remain, because they also tell a gateway that a member accepts compressed frames. They now run on loopback too, and stop on an idle connection. That exposed a dependence:
+a primary's count of running gateways relied on those probes to outlast its own step-down in a split. Its timeout is now three probe intervals instead of two.
+
+The 1 ms timers of `LogStream` and `ChildLinks` stay. They limit how often a batch is built, which costs more than its write, and they must hold at write rates at which the policy delays nothing.
+
+## Measurements
+
+The constants were switched every 2 s within one run, three times each, so that the variants share its noise. Cells are medians.
+
+| Variant | Gateways: cores, writes/s | Generator: cores, writes/s | p50, ms |
+|---|---|---|---|
+| No interval | 4.00, 385,000 | 3.99, 397,000 | 1.72 |
+| The interval, spinning | 3.98, 289,000 | 3.97, 241,000 | 1.75 |
+| The interval, and gateways sleep (chosen) | 2.86, 269,000 | 3.98, 242,000 | 1.91 |
+| 1.2 ms at full load instead of 2 | 3.28, 290,000 | 3.99, 274,000 | 1.93 |
+| 3.5 ms | 2.45, 222,000 | 3.96, 205,000 | 2.62 |
+| Sleeping 0.17 ms instead of 0.1 | 2.58, 246,000 | 3.99, 243,000 | 2.17 |
+
+A second run, in which the generator sleeps too:
+
+| Variant | Gateways | Generator | p50, ms |
+|---|---|---|---|
+| No interval | 4.00, 291,000 | 4.00, 525,000 | 4.17 |
+| Sleep after an iteration without work (chosen) | 2.79, 260,000 | 2.71, 255,000 | 2.20 |
+| Also after one shorter than 40 µs | 2.64, 241,000 | 2.63, 250,000 | 2.58 |
+| Also after one shorter than 200 µs | 2.51, 240,000 | 2.60, 243,000 | 2.45 |
+
+The guess was that a loop with an arrival every 5 µs would never find an iteration without work. It does, and that rule cannot throttle an agent that has a backlog.
