@@ -33,6 +33,7 @@ scale_to_cores() {
 
 start_cluster() {
   local options
+  command -v jq >/dev/null || exit_with_error "jq is not installed"
   read -ra options <<<"${CLUSTER_OPTIONS:-}"
   work_directory=$(mktemp -d -t wex-benchmark.XXXXXX)
   run_cluster_command start "$@" "${options[@]}" >&2
@@ -97,5 +98,4 @@ if [[ ${1:-} == -* ]]; then
   [[ $1 == -h || $1 == --help ]] || exit_with_error "unknown option $1"
   exit 0
 fi
-command -v jq >/dev/null || exit_with_error "jq is not installed"
 trap remove_cluster EXIT
