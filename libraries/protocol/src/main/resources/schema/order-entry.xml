@@ -169,6 +169,15 @@
   <sbe:message name="StopSending" id="24" sinceVersion="4"
     description="From a gateway that is about to disconnect. The member echoes it after its last request."/>
 
+  <sbe:message name="Standby" id="97" sinceVersion="4"
+    description="From a member that keeps this connection for a later login. Heartbeats are rare until then."/>
+
+  <sbe:message name="MoveSession" id="98" sinceVersion="4"
+    description="From a gateway. The payload is the host:port of a better one, in UTF-8."/>
+
+  <sbe:message name="GatewayFailure" id="99" sinceVersion="4"
+    description="From a member, before its login. The payload is the host:port of the gateway that has failed it."/>
+
   <sbe:message name="TimeRequest" id="27" sinceVersion="4" description="From a member that states deadlines.">
     <field name="clientTimeNs" id="1" type="int64"/>
   </sbe:message>

@@ -127,6 +127,23 @@
   <!-- The payload has two bits per partition, least significant first: this gateway reaches it; one that it asks does. -->
   <sbe:message name="ReachabilityReply" id="65" sinceVersion="2" description="Whose primaries the gateway reaches."/>
 
+  <sbe:message name="HealthQuery" id="180" sinceVersion="4" description="From a gateway that may be slow to another."/>
+
+  <sbe:message name="HealthReply" id="181" sinceVersion="4">
+    <field name="machineDelayNs" id="1" type="int64" description="An upper bound; see HealthMeter.java."/>
+    <field name="requestsPerSecond" id="2" type="int64"/>
+    <field name="loginCount" id="3" type="int32"/>
+  </sbe:message>
+
+  <sbe:message name="TransferRequest" id="182" sinceVersion="4"
+    description="Asks a gateway to take sessions. The payload has a bit for each, least significant first.">
+    <field name="machineDelayNs" id="1" type="int64" description="The sender's lower bound."/>
+    <field name="requestsPerSecond" id="2" type="int64" description="The sender's."/>
+    <field name="isReturn" id="3" type="BooleanType" description="The sessions came from the receiver."/>
+  </sbe:message>
+
+  <sbe:message name="TransferAccepted" id="189" sinceVersion="4" description="A refusal has no message."/>
+
   <sbe:message name="ClockStep" id="66" sinceVersion="3"
     description="From a replica, before a session's first report since the journal's timestamps went backward.">
     <field name="stepPosition" id="1" type="int64" description="Of the last entry up to that report whose timestamp did."/>

@@ -3,6 +3,7 @@ package com.wakefield.wex.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.wakefield.wex.client.failover.GatewayConnector;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.PartitionLists;
@@ -23,9 +24,7 @@ import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
 import com.wakefield.wex.protocol.codec.StreamSegmentsDecoder;
 import com.wakefield.wex.protocol.codec.TimeReplyDecoder;
 import com.wakefield.wex.transport.Connection;
-import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.ConnectionOptions;
-import com.wakefield.wex.transport.Connector;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
 import java.util.Arrays;
@@ -36,7 +35,7 @@ import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a session logged in at some gateway: numbers its logins, resumes its streams and resends its requests. */
-final class SessionConnection implements ConnectionHandler {
+final class SessionConnection implements GatewayConnector.Handler {
     private static final ConnectionOptions CONNECTION_OPTIONS =
             new ConnectionOptions(256 * 1024, 512 << 20, SECONDS.toNanos(1) / 2, SECONDS.toNanos(2), true);
 
@@ -59,7 +58,7 @@ final class SessionConnection implements ConnectionHandler {
     private final ReportDecoder reportDecoder = new ReportDecoder();
     private final DeadlineClock deadlineClock;
     private final TimeReplyDecoder timeReplyDecoder = new TimeReplyDecoder();
-    private final Connector connector;
+    private final GatewayConnector connector;
     private final GatewayFinder gatewayFinder;
     private final long clientId;
     private ReplayStart replayStart;
@@ -67,6 +66,7 @@ final class SessionConnection implements ConnectionHandler {
     private int partitionCount = MarketRules.MAX_PARTITION_COUNT;
     private int session;
     private long highestMark;
+    private long firstHeldRequestId;
     private long reportCount;
     private boolean loggedIn;
     private boolean caughtUp;
@@ -101,7 +101,8 @@ final class SessionConnection implements ConnectionHandler {
                 replayStart = ReplayStart.START_OF_DAY;
             }
         }
-        this.connector = new Connector(loop, options.gateways(), CONNECTION_OPTIONS, options.credentials(), this);
+        this.connector =
+                new GatewayConnector(loop, options.gateways(), CONNECTION_OPTIONS, options.credentials(), this);
         this.gatewayFinder = new GatewayFinder(
                 loop,
                 options.credentials(),
@@ -143,6 +144,7 @@ final class SessionConnection implements ConnectionHandler {
     void send(StoredRequest request) {
         if (loggedIn) {
             retryQueue.send(request, connector.getConnection(), loginNumber);
+            connector.onRequestSent();
         } else if (!staleOrderTimer.isScheduled()) {
             staleOrderTimer.schedule(STALE_ORDER_POLL_INTERVAL_NS);
         }
@@ -157,8 +159,23 @@ final class SessionConnection implements ConnectionHandler {
     }
 
     @Override
+    public boolean awaitsAnswer() {
+        return retryQueue.size() > (loggedIn ? 0 : retryQueue.getNextRequestId() - firstHeldRequestId);
+    }
+
+    @Override
+    public long stopSending() {
+        if (loggedIn) {
+            loggedIn = false;
+            firstHeldRequestId = retryQueue.getNextRequestId();
+        }
+        return deadlineClock.getMaxOrderDelayNs();
+    }
+
+    @Override
     public void onOpen(Connection connection) {
         authenticated = true;
+        firstHeldRequestId = 0;
         authenticationFailure = null;
         failedAttemptCount = 0;
         caughtUp = false;
@@ -188,7 +205,7 @@ final class SessionConnection implements ConnectionHandler {
             case TimeReplyDecoder.TEMPLATE_ID -> deadlineClock.onReply(frame.decode(timeReplyDecoder));
             case GatewayQueryDecoder.TEMPLATE_ID -> gatewayFinder.forwardQuery(frame);
             case StopSendingDecoder.TEMPLATE_ID -> {
-                loggedIn = false;
+                stopSending();
                 connection.append(new StopSendingEncoder());
             }
             default -> throw frame.createUnexpectedTypeException();
@@ -266,6 +283,7 @@ final class SessionConnection implements ConnectionHandler {
         replayStart = ReplayStart.START_OF_DAY;
         replayProgress.setStreamCount(accepted.streamCount());
         retryQueue.resend(connection, loginNumber, getMinCreationNs()).forEach(this::answerUnavailable);
+        connector.onLoginAccepted();
         listener.onLogin();
     }
 

@@ -10,7 +10,7 @@ import java.util.List;
 /**
  * How a {@link TradingSession} logs in.
  *
- * @param gateways tried in order; any gateway serves any session
+ * @param gateways tried in order; any gateway serves any session. The one after the current gets a standby connection
  * @param tradingDay YYYYMMDD; the exchange refuses a login for another day
  * @param replayStart where the streams without a resume position start
  * @param resumePositions from {@link TradingSession#getStreamPositions} of an earlier process. Those of another trading
@@ -106,7 +106,10 @@ public record SessionOptions(
         this(gateways, credentials, tradingDay, ReplayStart.START_OF_DAY, List.of());
     }
 
-    /** Returns a copy with cancel on disconnect. A failover from a silent gateway takes 2 s, so allow 5 s or more. */
+    /**
+     * Returns a copy with cancel on disconnect. An idle session leaves a silent gateway after 2 s, so allow 5 s or
+     * more.
+     */
     public SessionOptions withCancelOnDisconnectMs(int gracePeriodMs) {
         return new SessionOptions(
                 gateways,

@@ -40,6 +40,7 @@ public final class LinkProber {
     private boolean sentBehindBacklog;
     private boolean responsive;
     private long sentNs;
+    private long lastWireTimeNs;
 
     private long answeredSentNs = Long.MIN_VALUE;
 
@@ -122,6 +123,11 @@ public final class LinkProber {
         return responsive || (running && peerClock.hasSample() && loop.getNowNs() - sentNs <= timeoutNs);
     }
 
+    /** Returns the last round trip without its waits in either process, or 0 before the first. */
+    public long getLastWireTimeNs() {
+        return lastWireTimeNs;
+    }
+
     public PeerClock getPeerClock() {
         return peerClock;
     }
@@ -158,6 +164,7 @@ public final class LinkProber {
         long nowNs = loop.refreshTime();
         peerClock.addSample(peerTimeNs, nowNs);
         long maxQueuedNs = peerQueuedNs + nowNs - (sentBehindBacklog ? sentNs : arrivalNs);
+        lastWireTimeNs = Math.max(0, nowNs - sentNs - maxQueuedNs);
         estimator.addSample(nowNs - sentNs, maxQueuedNs, nowNs);
 
         answeredSentNs = sentNs;

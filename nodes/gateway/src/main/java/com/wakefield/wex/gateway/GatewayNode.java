@@ -13,19 +13,27 @@ import com.wakefield.wex.admin.SeenEntry;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeCounts;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.gateway.balancing.ArrivalLog;
+import com.wakefield.wex.gateway.balancing.LocalGateway;
+import com.wakefield.wex.gateway.balancing.SessionBalancer;
 import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.transport.Acceptor;
 import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.ConnectionOptions;
+import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.Network;
 import com.wakefield.wex.transport.Node.Role;
 import com.wakefield.wex.transport.Pacing;
+import com.wakefield.wex.transport.liveness.MoveLog;
 import com.wakefield.wex.transport.timing.OrderLimits;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -36,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * can resume any session.
  */
 public final class GatewayNode implements ManagedNode, Acceptor {
-    private static final ConnectionOptions MEMBER_OPTIONS = new ConnectionOptions(
+    static final ConnectionOptions MEMBER_OPTIONS = new ConnectionOptions(
             64 * 1024,
             64 << 20,
             MILLISECONDS.toNanos(250),
@@ -57,6 +65,9 @@ public final class GatewayNode implements ManagedNode, Acceptor {
     private final RefusalVerifier refusalVerifier;
     private final RequestMeter requestMeter;
     private final GatewayPeers peers;
+    private final MoveLog moveLog;
+    private final ArrivalLog arrivalLog;
+    private final SessionBalancer balancer;
     private final Network.Listener listener;
     private final ClientDrain drain;
     private final FixNodeHandler fixNodeHandler;
@@ -79,13 +90,17 @@ public final class GatewayNode implements ManagedNode, Acceptor {
                 .toList();
         this.refusalVerifier =
                 new RefusalVerifier(loop, config.revision(), () -> IsolationDetector.isIsolated(partitions));
-        this.connections = new MemberConnections(loop, maxTotalBufferedBytes, refusalVerifier);
+        this.moveLog = new MoveLog(loop);
+        this.arrivalLog = new ArrivalLog(loop, moveLog);
+        this.connections = new MemberConnections(
+                loop, maxTotalBufferedBytes, refusalVerifier, new MemberMover(loop, moveLog), this::onGatewayFailure);
         this.loginLimiter = new LoginLimiter(loop, config.tradingDay());
         this.requestMeter = new RequestMeter(loop, config.getPartitionCount());
         this.peers = new GatewayPeers(loop, config, node, partitions);
         new IsolationDetector(loop, partitions, peers, connections.getMover()).start();
         loop.enablePauseDetection(() -> connections.getCount() > 0);
         this.drain = new ClientDrain(loop);
+        this.balancer = new SessionBalancer(loop, config, node, new BalancedGateway(), moveLog);
         this.fixNodeHandler = new FixNodeHandler(config, partitions, drain);
         this.listener = loop.listen(node.getEndpoint(Service.ORDER), MEMBER_OPTIONS, this);
     }
@@ -97,12 +112,15 @@ public final class GatewayNode implements ManagedNode, Acceptor {
 
     @Override
     public void collectMetrics(MetricSink sink) {
-        sink.addGauge("member_connections", "The connections of members and drop copies.", connections.getCount());
+        sink.addGauge(
+                "member_connections", "The connections of members and drop copies.", connections.getMemberCount());
         sink.addGauge(
                 "native_connections",
                 "The member connections that are not FIX gateways'.",
                 connections.getNativeCount());
         requestMeter.collectMetrics(sink);
+        balancer.collectMetrics(sink);
+        moveLog.collectMetrics(sink);
         directory.getOrderLimits().collectMetrics(sink);
         partitions.forEach(partition -> partition.collectMetrics(sink));
     }
@@ -148,6 +166,7 @@ public final class GatewayNode implements ManagedNode, Acceptor {
         refusalVerifier.setRevision(config.revision());
         fixNodeHandler.onConfigChange(config);
         peers.applyConfig(config);
+        balancer.applyConfig(config);
         connections.onDirectoryChange();
     }
 
@@ -205,9 +224,62 @@ public final class GatewayNode implements ManagedNode, Acceptor {
             return fixNodeHandler;
         }
         if (account == null) {
-            return peers.createQueryHandler();
+            return peers.createQueryHandler((source, frame) -> balancer.onPeerFrame(username, source, frame));
         }
         return new MemberConnection(
                 loop, directory, partitions, connections, loginLimiter, requestMeter, connection, account);
+    }
+
+    /** Only a name from the cluster file reaches the log. */
+    private void onGatewayFailure(int session, String endpoint) {
+        arrivalLog.addSession(session, balancer.findPeerName(endpoint).orElse("another gateway"));
+    }
+
+    private final class BalancedGateway implements LocalGateway {
+        private final long[] roundTripsNs = new long[partitions.size() * NodeCounts.REPLICAS_PER_PARTITION];
+
+        @Override
+        public boolean isReady() {
+            return GatewayNode.this.isReady() && partitions.stream().allMatch(PartitionClient::hasResponsivePrimary);
+        }
+
+        @Override
+        public long getRequestCount() {
+            return requestMeter.getRequestCount();
+        }
+
+        @Override
+        public int getLoginCount() {
+            return connections.getMover().getLoginCount();
+        }
+
+        @Override
+        public long measureRoundTripNs() {
+            for (int index = 0; index < roundTripsNs.length; index++) {
+                roundTripsNs[index] = partitions
+                        .get(index / NodeCounts.REPLICAS_PER_PARTITION)
+                        .getLocator()
+                        .getLinks()
+                        .getDirectProber(index % NodeCounts.REPLICAS_PER_PARTITION)
+                        .getLastWireTimeNs();
+            }
+            Arrays.sort(roundTripsNs);
+            return roundTripsNs[roundTripsNs.length / 2];
+        }
+
+        @Override
+        public void requestProbes() {
+            partitions.forEach(partition -> partition.getLocator().getLinks().requestProbes());
+        }
+
+        @Override
+        public BitSet findMovableSessions() {
+            return connections.getMover().findMovableSessions();
+        }
+
+        @Override
+        public void redirectSessions(BitSet sessions, Endpoint target) {
+            connections.getMover().redirectSessions(sessions, target);
+        }
     }
 }

@@ -1,7 +1,5 @@
 package com.wakefield.wex.gateway;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
@@ -19,18 +17,18 @@ import com.wakefield.wex.transport.Connector;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.liveness.Timeouts;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the other gateways whose primaries they reach, and answers their queries. */
 final class GatewayPeers {
-    private static final long MAX_REPLY_AGE_NS = MILLISECONDS.toNanos(500);
-
     private final EventLoop loop;
     private final String nodeName;
     private final Credentials credentials;
@@ -62,9 +60,9 @@ final class GatewayPeers {
         return peerNodes.stream().anyMatch(peer -> peer.name().equals(username)) ? credentials.password() : null;
     }
 
-    /** Returns the handler of a connection from another gateway. */
-    ConnectionHandler createQueryHandler() {
-        return new QueryHandler();
+    /** Returns the handler of a connection from another gateway, which passes on all but its queries. */
+    ConnectionHandler createQueryHandler(BiConsumer<Connection, Frame> otherFrameHandler) {
+        return new QueryHandler(otherFrameHandler);
     }
 
     /** Asks every peer, and connects to it first if necessary. */
@@ -109,13 +107,19 @@ final class GatewayPeers {
     }
 
     private final class QueryHandler implements ConnectionHandler {
+        private final BiConsumer<Connection, Frame> otherFrameHandler;
+
+        QueryHandler(BiConsumer<Connection, Frame> otherFrameHandler) {
+            this.otherFrameHandler = otherFrameHandler;
+        }
 
         @Override
         public void onFrame(Connection connection, Frame frame) {
-            if (frame.getType() != ReachabilityQueryDecoder.TEMPLATE_ID) {
-                throw frame.createUnexpectedTypeException();
+            if (frame.getType() == ReachabilityQueryDecoder.TEMPLATE_ID) {
+                sendReply(connection);
+            } else {
+                otherFrameHandler.accept(connection, frame);
             }
-            sendReply(connection);
         }
 
         private void sendReply(Connection connection) {
@@ -170,7 +174,7 @@ final class GatewayPeers {
             byte[] payload = new byte[frame.getPayloadLength(message)];
             frame.getBuffer().getBytes(frame.getPayloadOffset(message), payload);
             reply = BitSet.valueOf(payload);
-            replyExpiryNs = loop.getNowNs() + MAX_REPLY_AGE_NS;
+            replyExpiryNs = loop.getNowNs() + Timeouts.DEFAULTS.settlingTimeNs();
             refused = false;
         }
 

@@ -13,6 +13,7 @@ import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.EnableGatewayQueriesDecoder;
 import com.wakefield.wex.protocol.codec.FixPartitionMassCancelDecoder;
 import com.wakefield.wex.protocol.codec.FixSymbolRouteDecoder;
+import com.wakefield.wex.protocol.codec.GatewayFailureDecoder;
 import com.wakefield.wex.protocol.codec.GatewayOfferEncoder;
 import com.wakefield.wex.protocol.codec.GatewayQueryDecoder;
 import com.wakefield.wex.protocol.codec.LinkProbeDecoder;
@@ -23,6 +24,7 @@ import com.wakefield.wex.protocol.codec.LoginRejectedEncoder;
 import com.wakefield.wex.protocol.codec.OrderRequestDecoder;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.ResumeStreamDecoder;
+import com.wakefield.wex.protocol.codec.StandbyDecoder;
 import com.wakefield.wex.protocol.codec.StopSendingDecoder;
 import com.wakefield.wex.protocol.codec.StopSendingEncoder;
 import com.wakefield.wex.protocol.codec.StreamSegmentsDecoder;
@@ -33,6 +35,7 @@ import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.LinkProber;
 import com.wakefield.wex.transport.Timer;
+import com.wakefield.wex.transport.liveness.Timeouts;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,7 +50,8 @@ final class MemberConnection implements ConnectionHandler {
     /** With the interval of the check, a silent FIX shard is noticed within 3 s, but not before its own election. */
     private static final long FIX_IDLE_TIMEOUT_NS = MILLISECONDS.toNanos(2_500);
 
-    private static final int STOP_SENDING_VERSION = 4;
+    /** The first version with StopSending and MoveSession. */
+    static final int MOVE_VERSION = 4;
 
     /** Above any member's round trip, and far below the time that a stopping process has for its drain. */
     private static final long STOP_SENDING_TIMEOUT_NS = MILLISECONDS.toNanos(250);
@@ -71,6 +75,7 @@ final class MemberConnection implements ConnectionHandler {
     private boolean isLoginClosed;
     private boolean forwardsQueries;
     private boolean hasSentQuery;
+    private boolean isStandby;
 
     /** An offset in the TCP stream that follows the day's last report, or -1. Later heartbeats are no backlog. */
     private long reportsEndOffset = -1;
@@ -141,9 +146,12 @@ final class MemberConnection implements ConnectionHandler {
         return forwardsQueries;
     }
 
-    /** Returns whether the member is logged in at another gateway, whose queries this connection carries. */
-    boolean isOnlyForQueries() {
-        return hasSentQuery && login == null;
+    /**
+     * Returns whether the member is logged in at another gateway, and keeps this connection as a standby or for
+     * queries.
+     */
+    boolean isSecondary() {
+        return (hasSentQuery || isStandby) && login == null;
     }
 
     /** Returns the size of the unsent output and of the held requests. */
@@ -190,7 +198,7 @@ final class MemberConnection implements ConnectionHandler {
         if (login == null
                 || !login.forwardsQueries()
                 || account.protocol().isFix()
-                || connection.getProtocolVersion() < STOP_SENDING_VERSION) {
+                || connection.getProtocolVersion() < MOVE_VERSION) {
             connection.disconnect(DisconnectReason.CLOSED, cause);
             return;
         }
@@ -246,6 +254,11 @@ final class MemberConnection implements ConnectionHandler {
             disconnectTimer.schedule(0);
         } else if (frame.getType() == GatewayQueryDecoder.TEMPLATE_ID) {
             answerGatewayQuery(frame.decode(new GatewayQueryDecoder()).partition());
+        } else if (login == null && frame.getType() == StandbyDecoder.TEMPLATE_ID) {
+            isStandby = true;
+            connection.setHeartbeatIntervalNs(Timeouts.DEFAULTS.standbyIntervalNs());
+        } else if (login == null && frame.getType() == GatewayFailureDecoder.TEMPLATE_ID) {
+            connections.onGatewayFailure(account.session(), frame.getPayloadText(new GatewayFailureDecoder()));
         } else if (login == null && frame.getType() == LoginDecoder.TEMPLATE_ID) {
             onLogin(frame);
         } else if (login == null && frame.getType() == StreamSegmentsDecoder.TEMPLATE_ID) {
@@ -270,6 +283,9 @@ final class MemberConnection implements ConnectionHandler {
     }
 
     private void onLogin(Frame frame) {
+        if (isStandby) {
+            connection.setHeartbeatIntervalNs(GatewayNode.MEMBER_OPTIONS.heartbeatIntervalNs());
+        }
         LoginDecoder request = frame.decode(new LoginDecoder());
         int requestedMs = CancelOnDisconnect.checkGracePeriodMs(request.cancelOnDisconnectMs());
         // A FIX shard has applied the member's setting at the Logon, and has stated the result to the member.

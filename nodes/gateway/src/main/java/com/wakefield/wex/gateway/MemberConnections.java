@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 
 /** The authenticated connections of a gateway. It bounds their number per account, and their memory in total. */
 final class MemberConnections {
@@ -27,6 +28,7 @@ final class MemberConnections {
 
     private final long maxTotalBufferedBytes;
     private final MemberMover mover;
+    private final BiConsumer<Integer, String> failureListener;
     private final RefusalVerifier refusalVerifier;
     private final MergeBudget mergeBudget = new MergeBudget();
     private final Map<Integer, List<MemberConnection>> connectionsBySession = new HashMap<>();
@@ -34,10 +36,16 @@ final class MemberConnections {
     private final Set<MemberConnection> undrainedConnections = new LinkedHashSet<>();
     private final Map<Integer, SentReports> closedLoginsBySession = new HashMap<>();
 
-    MemberConnections(EventLoop loop, long maxTotalBufferedBytes, RefusalVerifier refusalVerifier) {
+    MemberConnections(
+            EventLoop loop,
+            long maxTotalBufferedBytes,
+            RefusalVerifier refusalVerifier,
+            MemberMover mover,
+            BiConsumer<Integer, String> failureListener) {
         this.refusalVerifier = refusalVerifier;
         this.maxTotalBufferedBytes = maxTotalBufferedBytes;
-        this.mover = new MemberMover(loop);
+        this.mover = mover;
+        this.failureListener = failureListener;
         loop.createTimer(this::enforceMemoryLimit).scheduleRepeating(MEMORY_CHECK_INTERVAL_NS);
         loop.createTimer(() -> connections.forEach(MemberConnection::trimBuffers))
                 .scheduleRepeating(TRIM_INTERVAL_NS);
@@ -51,6 +59,18 @@ final class MemberConnections {
         return mover;
     }
 
+    /** {@code endpoint} is the member's own text. */
+    void onGatewayFailure(int session, String endpoint) {
+        failureListener.accept(session, endpoint);
+    }
+
+    /** Leaves out the connections of sessions that are logged in at another gateway. */
+    long getMemberCount() {
+        return connections.stream()
+                .filter(connection -> !connection.isSecondary())
+                .count();
+    }
+
     MergeBudget getMergeBudget() {
         return mergeBudget;
     }
@@ -62,7 +82,7 @@ final class MemberConnections {
     /** Leaves out the connections of FIX gateways, which outlast their members'. */
     long getNativeCount() {
         return connections.stream()
-                .filter(connection -> !connection.getAccount().protocol().isFix() && !connection.isOnlyForQueries())
+                .filter(connection -> !connection.getAccount().protocol().isFix() && !connection.isSecondary())
                 .count();
     }
 

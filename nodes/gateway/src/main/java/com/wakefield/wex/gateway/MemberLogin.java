@@ -10,16 +10,20 @@ import com.wakefield.wex.protocol.codec.GatewayQueryEncoder;
 import com.wakefield.wex.protocol.codec.LoginAcceptedEncoder;
 import com.wakefield.wex.protocol.codec.LoginDecoder;
 import com.wakefield.wex.protocol.codec.LoginRejectReason;
+import com.wakefield.wex.protocol.codec.MoveSessionEncoder;
 import com.wakefield.wex.protocol.codec.OrderRequestDecoder;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
+import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * One login of a session, from its Login message until its connection closes. Once its resume positions have proved
@@ -147,6 +151,15 @@ final class MemberLogin {
     /** Returns whether the member can look for a better gateway while it trades through this one. */
     boolean forwardsQueries() {
         return phase == Phase.ACCEPTED && member.forwardsQueries();
+    }
+
+    boolean canMove() {
+        return phase == Phase.ACCEPTED && member.getConnection().getProtocolVersion() >= MemberConnection.MOVE_VERSION;
+    }
+
+    void sendMoveRequest(Endpoint target) {
+        byte[] text = target.toString().getBytes(StandardCharsets.UTF_8);
+        member.getConnection().append(new MoveSessionEncoder(), new UnsafeBuffer(text), 0, text.length);
     }
 
     void sendGatewayQuery(int missingPartition) {

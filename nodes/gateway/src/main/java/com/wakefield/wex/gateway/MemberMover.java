@@ -1,41 +1,76 @@
 package com.wakefield.wex.gateway;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Timer;
+import com.wakefield.wex.transport.liveness.Move;
+import com.wakefield.wex.transport.liveness.MoveLog;
+import com.wakefield.wex.transport.liveness.Timeouts;
+import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Makes members try another gateway: by a query if they forward those, or by a disconnection. A session that returns
- * has found no better one, so it may stay for a while, and trade in the partitions that this gateway reaches.
+ * Sends members to a named gateway, or makes them try any other: by a query if they forward those, or by a
+ * disconnection. A session that returns has found no better one, so it may stay for a while, and trade in the
+ * partitions that this gateway reaches.
  */
 final class MemberMover {
-    private static final Logger LOG = LoggerFactory.getLogger(MemberMover.class);
-
     /** Enough to try several gateways that do not respond. */
     private static final long RETURN_TIMEOUT_NS = SECONDS.toNanos(10);
 
-    private static final long MIN_DELAY_NS = MILLISECONDS.toNanos(1_500);
-    private static final long MAX_DELAY_NS = SECONDS.toNanos(24);
+    /** The receiving gateway handles this many logins well within the interval between two steps. */
+    private static final int REDIRECTS_PER_STEP = 32;
 
     /** {@code delayNs} is how long the next login of {@code clientId} may stay. */
-    private record Move(long clientId, long timeNs, long delayNs) {}
+    private record Disconnection(long clientId, long timeNs, long delayNs) {}
 
     private final EventLoop loop;
     private final Set<MemberLogin> logins = new LinkedHashSet<>();
-    private final Map<Integer, Move> lastMovesBySession = new HashMap<>();
+    private final Map<Integer, Disconnection> lastMovesBySession = new HashMap<>();
     private final Map<Integer, Long> offerTimesNsBySession = new HashMap<>();
+    private final Set<MemberLogin> redirectedLogins = new HashSet<>();
+    private final Queue<Runnable> pendingRedirects = new ArrayDeque<>();
+    private final MoveLog moveLog;
+    private final Timer redirectTimer;
     private long nextWarningNs = Long.MIN_VALUE;
 
-    MemberMover(EventLoop loop) {
+    MemberMover(EventLoop loop, MoveLog moveLog) {
         this.loop = loop;
+        this.moveLog = moveLog;
+        this.redirectTimer = loop.createTimer(this::sendNextRedirects);
+    }
+
+    int getLoginCount() {
+        return logins.size();
+    }
+
+    BitSet findMovableSessions() {
+        BitSet sessions = new BitSet();
+        for (MemberLogin login : logins) {
+            if (login.canMove() && !redirectedLogins.contains(login)) {
+                sessions.set(login.getId().session());
+            }
+        }
+        return sessions;
+    }
+
+    /** Asks each login once, since a member may ignore it. */
+    void redirectSessions(BitSet sessions, Endpoint target) {
+        for (MemberLogin login : logins) {
+            if (sessions.get(login.getId().session()) && login.canMove() && redirectedLogins.add(login)) {
+                pendingRedirects.add(() -> login.sendMoveRequest(target));
+            }
+        }
+        sendNextRedirects();
     }
 
     void addLogin(MemberLogin login) {
@@ -44,6 +79,7 @@ final class MemberMover {
 
     void removeLogin(MemberLogin login) {
         logins.remove(login);
+        redirectedLogins.remove(login);
     }
 
     /** This gateway has told {@code session} that it is better than the session's current one. */
@@ -60,8 +96,8 @@ final class MemberMover {
     void sendGatewayQueries(int partition) {
         logins.stream()
                 .filter(MemberLogin::forwardsQueries)
-                .filter(login ->
-                        login.hasWaitingInput(partition) || loop.getNowNs() - login.getStartNs() >= MIN_DELAY_NS)
+                .filter(login -> login.hasWaitingInput(partition)
+                        || loop.getNowNs() - login.getStartNs() >= Timeouts.DEFAULTS.minMoveIntervalNs())
                 .forEach(login -> login.sendGatewayQuery(partition));
     }
 
@@ -74,10 +110,13 @@ final class MemberMover {
         long nowNs = loop.getNowNs();
         for (MemberLogin login : logins.stream().filter(filter).toList()) {
             long delayNs = getDelayNs(login);
-            if (nowNs - login.getStartNs() >= (backsOff ? delayNs : Math.min(delayNs, MIN_DELAY_NS))) {
-                long nextDelayNs = Math.max(MIN_DELAY_NS, backsOff ? Math.min(2 * delayNs, MAX_DELAY_NS) : 0);
+            if (nowNs - login.getStartNs()
+                    >= (backsOff ? delayNs : Math.min(delayNs, Timeouts.DEFAULTS.minMoveIntervalNs()))) {
+                long nextDelayNs = Math.max(
+                        Timeouts.DEFAULTS.minMoveIntervalNs(),
+                        backsOff ? Math.min(2 * delayNs, Timeouts.DEFAULTS.maxMoveIntervalNs()) : 0);
                 lastMovesBySession.put(
-                        login.getId().session(), new Move(login.getId().clientId(), nowNs, nextDelayNs));
+                        login.getId().session(), new Disconnection(login.getId().clientId(), nowNs, nextDelayNs));
                 login.disconnect("this gateway cannot reach partition " + partition + "; connect to another one");
                 logMove(partition, nowNs);
             }
@@ -85,9 +124,11 @@ final class MemberMover {
     }
 
     private long getDelayNs(MemberLogin login) {
-        Move move = lastMovesBySession.get(login.getId().session());
+        Disconnection move = lastMovesBySession.get(login.getId().session());
         Long offerNs = offerTimesNsBySession.get(login.getId().session());
-        long minDelayNs = offerNs != null && login.getStartNs() - offerNs < MIN_DELAY_NS ? MIN_DELAY_NS : 0;
+        long minDelayNs = offerNs != null && login.getStartNs() - offerNs < Timeouts.DEFAULTS.minMoveIntervalNs()
+                ? Timeouts.DEFAULTS.minMoveIntervalNs()
+                : 0;
         return move != null
                         && move.clientId() == login.getId().clientId()
                         && login.getStartNs() - move.timeNs() < RETURN_TIMEOUT_NS
@@ -95,10 +136,21 @@ final class MemberMover {
                 : minDelayNs;
     }
 
+    private void sendNextRedirects() {
+        for (int count = 0; count < REDIRECTS_PER_STEP && !pendingRedirects.isEmpty(); count++) {
+            pendingRedirects.remove().run();
+        }
+        if (!pendingRedirects.isEmpty()) {
+            redirectTimer.schedule(Timeouts.DEFAULTS.heartbeatIntervalNs());
+        }
+    }
+
     private void logMove(int partition, long nowNs) {
         if (nowNs >= nextWarningNs) {
             nextWarningNs = nowNs + RETURN_TIMEOUT_NS;
-            LOG.warn("this gateway is cut off from partition {}; disconnecting the members", partition);
+            moveLog.recordMove(
+                    "disconnects its members",
+                    new Move(Move.Reason.UNREACHABLE, "it is cut off from partition " + partition));
         }
     }
 }

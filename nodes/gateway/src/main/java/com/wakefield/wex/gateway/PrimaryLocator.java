@@ -54,6 +54,10 @@ final class PrimaryLocator {
         return primary;
     }
 
+    ReplicaLinks getLinks() {
+        return links;
+    }
+
     boolean hasPrimary() {
         return primary != null;
     }

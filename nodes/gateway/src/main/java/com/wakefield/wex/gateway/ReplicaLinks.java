@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.wakefield.wex.config.NodeCounts;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.LinkProber;
 import com.wakefield.wex.transport.Timer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -47,6 +48,10 @@ final class ReplicaLinks {
 
     List<ReplicaLink> getLinks() {
         return links;
+    }
+
+    LinkProber getDirectProber(int replicaIndex) {
+        return directLinks.get(replicaIndex).getProber();
     }
 
     /** Returns the highest epoch of a serving replica, or 0. */

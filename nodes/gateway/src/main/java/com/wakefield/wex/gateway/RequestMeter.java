@@ -45,6 +45,10 @@ final class RequestMeter {
         this.busyCounts = new long[partitionCount];
     }
 
+    long getRequestCount() {
+        return requestCount;
+    }
+
     LoginMeter createLoginMeter() {
         return new LoginMeter((++loginCount * HASH_MULTIPLIER) << GROUP_BITS);
     }

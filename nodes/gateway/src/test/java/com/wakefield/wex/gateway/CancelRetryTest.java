@@ -106,6 +106,8 @@ class CancelRetryTest {
                 .setBlocked(true);
         member.getSession().reduce(1, ACME, 50);
         member.getSession().replace(2, 1, ACME, 500, TEN_DOLLARS);
+        // The library would otherwise leave the silent gateway by itself.
+        exchange.getSimulation().getNetwork().partition(exchange.getGateway(1).host(), "member");
         exchange.runForMs(100);
         exchange.pauseNodes(exchange.getBackups(0));
 

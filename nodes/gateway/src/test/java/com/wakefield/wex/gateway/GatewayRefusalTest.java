@@ -247,9 +247,12 @@ class GatewayRefusalTest {
         TestMember trader = exchange.logIn(2);
         SimulatedProcess gateway = exchange.getProcess(exchange.getGateway(0));
         gateway.pause();
+        // The library would otherwise leave the silent gateway by itself.
+        exchange.getProcess(exchange.getGateway(1)).pause();
         trader.enter(1, ACME, Side.BUY, 100);
         exchange.runForMs(600);
 
+        exchange.getProcess(exchange.getGateway(1)).resume();
         gateway.crash();
         exchange.waitUntil(() -> !trader.getSession().isLoggedIn());
         trader.enter(2, ACME, Side.BUY, 100);

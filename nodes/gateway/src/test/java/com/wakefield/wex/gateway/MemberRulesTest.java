@@ -1,5 +1,6 @@
 package com.wakefield.wex.gateway;
 
+import com.wakefield.wex.testsupport.SimulatedLink;
 import static com.wakefield.wex.gateway.TestExchange.ACME;
 import static com.wakefield.wex.gateway.TestExchange.ZETA;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -67,10 +68,14 @@ class MemberRulesTest {
         IntStream.rangeClosed(1, 11).forEach(orderId -> member.enter(orderId, ACME, Side.BUY, 1));
         member.getSession().cancel(11, ACME);
         exchange.start(exchange.getGateway(1));
+        // The library would otherwise leave the silent gateway by itself.
+        SimulatedLink standbyLink = exchange.getSimulation().getNetwork().getLink(exchange.getGateway(1).host(), "member");
+        standbyLink.setBlocked(true);
         exchange.runForMs(500);
 
         // The other partition delays LoginAccepted, so the replay precedes the resend.
         exchange.getReplicas(1).forEach(node -> exchange.getProcess(node).pause());
+        standbyLink.setBlocked(false);
         exchange.waitForAnswers(member);
 
         assertThat(member.getReportTypes()).hasSize(12).endsWith(ReportType.NOT_OPEN, ReportType.DUPLICATE);

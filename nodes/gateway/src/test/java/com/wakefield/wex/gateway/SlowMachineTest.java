@@ -1,16 +1,21 @@
 package com.wakefield.wex.gateway;
 
+import static com.wakefield.wex.gateway.TestExchange.DROP_COPY_SESSION;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.gateway.TimedMember.Answer;
+import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.testsupport.RecordedMetrics;
 import com.wakefield.wex.testsupport.SimulatedNetwork;
 import com.wakefield.wex.transport.EventRecorder.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,6 +75,100 @@ class SlowMachineTest {
         assertThat(moves).singleElement().asString().startsWith(primary.name() + " has handed over to replica ");
     }
 
+    @ParameterizedTest
+    @EnumSource(Slowness.class)
+    void shouldMoveTheSessionsOfASlowGatewayWithoutRefusingAnOrder(Slowness slowness) {
+        long undisturbedNs = measureP99Ns();
+
+        slowDown(exchange.getGateway(0), slowness);
+        member.sendOrdersForMs(800);
+
+        assertThat(countMembers(exchange.getGateway(1))).isOne();
+        assertThat(member.takeAnswers().stream()
+                        .filter(answer -> !answer.isAccepted())
+                        .count())
+                .isLessThan(slowness == Slowness.PAUSES ? 1 : 500);
+        assertThat(measureP99Ns()).isLessThan(3 * undisturbedNs);
+        exchange.runForMs(60_000);
+        assertThat(moves)
+                .singleElement()
+                .asString()
+                .startsWith("gateway-0 has sent 1 of its sessions to gateway-1, because");
+        assertThat(RecordedMetrics.collectFrom(exchange.getNode(exchange.getGateway(0))))
+                .containsEntry("moves reason slow", 1.0);
+    }
+
+    @Test
+    void shouldPreferAnIdleGateway() {
+        NodeConfig spare = exchange.addGateway();
+        exchange.logIn(DROP_COPY_SESSION, 1);
+        TestMember other = exchange.logIn(2);
+        exchange.runForMs(1_000);
+
+        slowDown(exchange.getGateway(0), Slowness.PAUSES);
+        exchange.runForMs(1_000);
+
+        assertThat(other.getSession().isCaughtUp()).isTrue();
+        assertThat(countMembers(spare)).isOne();
+        assertThat(countMembers(exchange.getGateway(0)))
+                .as("the session that does not list the idle gateway stays")
+                .isOne();
+    }
+
+    @Test
+    void shouldReturnSessionsFromASharedGatewayOnceTheirOwnHasRecovered() {
+        exchange.logIn(2, 1);
+        Runnable stopPauses =
+                exchange.getProcess(exchange.getGateway(0)).startRepeatedPauses(() -> PAUSE_NS, () -> PAUSE_NS);
+        exchange.runForMs(40_000);
+        assertThat(countMembers(exchange.getGateway(1))).isEqualTo(2);
+
+        stopPauses.run();
+        exchange.runForMs(60_000);
+
+        assertThat(countMembers(exchange.getGateway(0))).isOne();
+        assertThat(moves).hasSize(2).last().asString().endsWith("because that gateway has recovered");
+    }
+
+    @Test
+    void shouldNotCancelOnDisconnectInAMove() {
+        TestMember other = exchange.connect(exchange.createOptions(2).withCancelOnDisconnectMs(1));
+        other.enter(1, TestExchange.ACME, Side.BUY, 1);
+        exchange.waitForAnswers(other);
+
+        slowDown(exchange.getGateway(0), Slowness.PAUSES);
+        exchange.runForMs(3_000);
+
+        assertThat(countMembers(exchange.getGateway(1))).isEqualTo(2);
+        assertThat(other.getReportTypes()).containsExactly(ReportType.ACCEPTED);
+    }
+
+    @ParameterizedTest
+    @EnumSource(Slowness.class)
+    void shouldNotMoveWhenAllMachinesBecomeSlowTogether(Slowness slowness) {
+        nodes.forEach(node -> slowDown(node, slowness));
+
+        member.sendOrdersForMs(5_000);
+
+        assertThat(moves).isEmpty();
+    }
+
+    @Test
+    void shouldNotMoveInAnOverloadOfAllNodes() {
+        nodes.forEach(node -> exchange.getProcess(node).setReadCostNsPerByte(200));
+
+        for (int elapsedMs = 0; elapsedMs < 2_000; elapsedMs++) {
+            IntStream.range(0, 100).forEach(unused -> member.sendOrder());
+            exchange.runForMs(1);
+        }
+
+        assertThat(member.takeAnswers().stream()
+                        .filter(answer -> !answer.isAccepted())
+                        .count())
+                .isGreaterThan(20_000);
+        assertThat(moves).isEmpty();
+    }
+
     @Test
     void shouldHandOverToTheHealthierBackup() {
         List<NodeConfig> backups = exchange.getBackups(0);
@@ -123,6 +222,12 @@ class SlowMachineTest {
         }
 
         assertThat(moves).isEmpty();
+    }
+
+    private int countMembers(NodeConfig gateway) {
+        return RecordedMetrics.collectFrom(exchange.getNode(gateway))
+                .get("member_connections")
+                .intValue();
     }
 
     private long measureP99Ns() {

@@ -85,7 +85,21 @@ public final class HealthMeter {
 
     /** Returns whether this node is slow now, and clearly slower than one that states {@code otherUpperBoundNs}. */
     public boolean isClearlySlowerThan(long otherUpperBoundNs) {
+        return isClearlySlower(lowerBoundNs, otherUpperBoundNs);
+    }
+
+    public static boolean isClearlySlower(long lowerBoundNs, long otherUpperBoundNs) {
         return lowerBoundNs > 2 * otherUpperBoundNs + MIN_GAIN_NS;
+    }
+
+    /** Returns the delay that this node has had throughout the last samples, or for long and still has. */
+    public long getLowerBoundNs() {
+        return lowerBoundNs;
+    }
+
+    /** Returns whether {@code roundTripNs} would make this node clearly slower than it has been, if it lasted. */
+    public boolean isUnusual(long roundTripNs) {
+        return isClearlySlower(roundTripNs, meanNs);
     }
 
     /** Returns the reason for a move to a node that states {@code otherUpperBoundNs}. */

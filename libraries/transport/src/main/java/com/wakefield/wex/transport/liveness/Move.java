@@ -12,6 +12,8 @@ public record Move(Reason reason, String cause) {
         SLOW,
         /** The other node reaches peers that this one does not. */
         UNREACHABLE,
+        /** Members have found the other node dead or silent. */
+        FAILED,
         /** This node cannot read its files. */
         UNREADABLE,
         /** The other node has recovered, and gets back the sessions that it gave away. */

@@ -9,6 +9,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  *     loop serves with a single wake-up
  * @param checkIntervalNs between comparisons of peers. It spans several heartbeats, so that a late one decides nothing
  * @param idleProbeIntervalNs between the probes of an unused link, which are most of an idle gateway's packets
+ * @param standbyIntervalNs between the heartbeats of a standby connection, of which each session has one
  * @param linkTimeoutNs the least silence after which a gateway tries other routes. A needless timeout costs only their
  *     connections
  * @param electionTimeoutNs the least silence after which a backup starts an election. A shared machine loses a core for
@@ -26,6 +27,7 @@ public record Timeouts(
         long heartbeatIntervalNs,
         long checkIntervalNs,
         long idleProbeIntervalNs,
+        long standbyIntervalNs,
         long linkTimeoutNs,
         long electionTimeoutNs,
         long gatewayTimeoutNs,
@@ -39,6 +41,7 @@ public record Timeouts(
             /* heartbeatIntervalNs= */ MILLISECONDS.toNanos(10),
             /* checkIntervalNs= */ MILLISECONDS.toNanos(50),
             /* idleProbeIntervalNs= */ MILLISECONDS.toNanos(200),
+            /* standbyIntervalNs= */ MILLISECONDS.toNanos(5_000),
             /* linkTimeoutNs= */ MILLISECONDS.toNanos(20),
             /* electionTimeoutNs= */ MILLISECONDS.toNanos(45),
             /* gatewayTimeoutNs= */ MILLISECONDS.toNanos(80),

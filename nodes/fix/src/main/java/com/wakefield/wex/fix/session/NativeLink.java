@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.client.GatewayFinder;
+import com.wakefield.wex.client.failover.GatewayWatchdog;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.LinkErrors;
 import com.wakefield.wex.fix.state.SessionState;
@@ -22,18 +23,21 @@ import com.wakefield.wex.protocol.codec.LoginAcceptedDecoder;
 import com.wakefield.wex.protocol.codec.LoginEncoder;
 import com.wakefield.wex.protocol.codec.LoginRejectReason;
 import com.wakefield.wex.protocol.codec.LoginRejectedDecoder;
+import com.wakefield.wex.protocol.codec.MoveSessionDecoder;
 import com.wakefield.wex.protocol.codec.OrderRequestEncoder;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
 import com.wakefield.wex.protocol.codec.StreamSegmentsDecoder;
+import com.wakefield.wex.protocol.codec.TimeReplyDecoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.LinkProber;
 import com.wakefield.wex.transport.Timer;
+import com.wakefield.wex.transport.liveness.ExponentialBackoff;
 import com.wakefield.wex.transport.timing.OrderLimits;
 import java.util.BitSet;
 import java.util.stream.IntStream;
@@ -48,7 +52,7 @@ import org.slf4j.LoggerFactory;
  * primary can never log in again. And only cancels are resent: an order that an earlier login left unanswered gets busy
  * once the replay shows that it had no effect, instead of trading late.
  */
-final class NativeLink implements ConnectionHandler {
+final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(NativeLink.class);
 
     /**
@@ -63,8 +67,6 @@ final class NativeLink implements ConnectionHandler {
     private static final ConnectionOptions OPTIONS =
             new ConnectionOptions(32 * 1024, 512 << 20, MILLISECONDS.toNanos(500), SECONDS.toNanos(2));
 
-    private static final long MIN_RETRY_DELAY_NS = MILLISECONDS.toNanos(1);
-    private static final long MAX_RETRY_DELAY_NS = MILLISECONDS.toNanos(250);
     private static final long READ_PAUSE_NS = MILLISECONDS.toNanos(1);
 
     private final SessionServer server;
@@ -73,7 +75,8 @@ final class NativeLink implements ConnectionHandler {
     private final Timer retryTimer;
     private final Timer reconnectTimer;
     private final Timer readTimer;
-    private final CancelWatchdog watchdog;
+    private final GatewayWatchdog watchdog;
+    private final ExponentialBackoff backoff = ExponentialBackoff.createForRetries();
     private final GatewayFinder gatewayFinder;
     private final LostOrders lostOrders;
     private final int maxBacklogBytes;
@@ -87,7 +90,6 @@ final class NativeLink implements ConnectionHandler {
     private @Nullable LinkProber prober;
 
     private long gatewayIndex;
-    private long retryDelayNs = MIN_RETRY_DELAY_NS;
     private long firstRequestId;
     private long lastCancelRequestId;
     private long connectNs;
@@ -104,7 +106,7 @@ final class NativeLink implements ConnectionHandler {
         this.retryTimer = server.getLoop().createTimer(this::logIn);
         this.reconnectTimer = server.getLoop().createTimer(this::connect);
         this.readTimer = server.getLoop().createTimer(this::updateReading);
-        this.watchdog = new CancelWatchdog(server.getLoop(), this::awaitsCancelAnswer);
+        this.watchdog = new GatewayWatchdog(server.getLoop(), this);
         this.gatewayFinder = new GatewayFinder(
                 server.getLoop(), server.getDirectory().getNativeCredentials(account), this::moveToGateway);
         this.lostOrders = new LostOrders(server.getInputs(), account.session());
@@ -170,7 +172,7 @@ final class NativeLink implements ConnectionHandler {
         long gatewayDeadlineNs = OrderLimits.NO_DEADLINE;
         if (Requests.isCancel(request.action())) {
             lastCancelRequestId = request.requestId();
-            watchdog.onCancelSent();
+            watchdog.onRequestSent();
             SessionState state = server.getState(account);
             if (state.awaitsReplay(request)) {
                 state.getReplayedPartitions()
@@ -227,7 +229,8 @@ final class NativeLink implements ConnectionHandler {
             prober.start();
         }
         if (server.getDirectory().getGatewayCount() > 1) {
-            watchdog.watch(opened, server.getLoop().getNowNs() - connectNs);
+            watchdog.watchConnection(opened);
+            watchdog.recordRoundTrip(server.getLoop().getNowNs() - connectNs);
         }
         SessionState state = server.getState(account);
         FixDirectory directory = server.getDirectory();
@@ -264,6 +267,8 @@ final class NativeLink implements ConnectionHandler {
             case FixSymbolRouteDecoder.TEMPLATE_ID ->
                 lostOrders.onRouteConfirmed(
                         frame.decode(new FixSymbolRouteDecoder()).symbol());
+            case TimeReplyDecoder.TEMPLATE_ID -> watchdog.onTimeReply(frame.decode(new TimeReplyDecoder()));
+            case MoveSessionDecoder.TEMPLATE_ID -> onMoveRequest(frame.getPayloadText(new MoveSessionDecoder()));
             case GatewayQueryDecoder.TEMPLATE_ID -> gatewayFinder.forwardQuery(frame);
             case LoginAcceptedDecoder.TEMPLATE_ID -> onLoginAccepted();
             case LoginRejectedDecoder.TEMPLATE_ID -> {
@@ -283,7 +288,9 @@ final class NativeLink implements ConnectionHandler {
             return;
         }
         close();
-        if (retryDelayNs < MAX_RETRY_DELAY_NS && 2 * retryDelayNs >= MAX_RETRY_DELAY_NS) {
+        long retryDelayNs = backoff.getDelayNs();
+        backoff.increaseDelay();
+        if (backoff.isAtMaximum() && retryDelayNs < backoff.getDelayNs()) {
             LOG.warn(
                     "{} cannot log in at an order gateway: {}",
                     account.credentials(),
@@ -293,7 +300,17 @@ final class NativeLink implements ConnectionHandler {
         // After a loss of the journal, skipped numbers could pass the partitions' login, whose rejection reveals it.
         boolean keepsLoginNumber = !hasSentLogin && account.protocol().isTrading() && !hasReplayedDay();
         (keepsLoginNumber ? reconnectTimer : retryTimer).schedule(retryDelayNs);
-        retryDelayNs = Math.min(2 * retryDelayNs, MAX_RETRY_DELAY_NS);
+    }
+
+    @Override
+    public boolean awaitsAnswer() {
+        return hasCapacity() && server.getState(account).isPending(lastCancelRequestId);
+    }
+
+    @Override
+    public boolean tryLeaveGateway() {
+        requireNonNull(connection).disconnect(DisconnectReason.TIMEOUT, "no answer to a cancel or to a probe");
+        return true;
     }
 
     private boolean hasReplayedDay() {
@@ -301,13 +318,16 @@ final class NativeLink implements ConnectionHandler {
         return state != null && state.hasReplayedDay();
     }
 
+    private void onMoveRequest(String target) {
+        server.getDirectory().getGateways().stream()
+                .filter(gateway -> gateway.toString().equals(target))
+                .findAny()
+                .ifPresent(this::moveToGateway);
+    }
+
     private void moveToGateway(Endpoint gateway) {
         gatewayIndex = server.getDirectory().getGateways().indexOf(gateway);
         scheduleLogin();
-    }
-
-    private boolean awaitsCancelAnswer() {
-        return hasCapacity() && server.getState(account).isPending(lastCancelRequestId);
     }
 
     private void onReport(Frame frame) {
@@ -324,7 +344,7 @@ final class NativeLink implements ConnectionHandler {
 
     private void onLoginAccepted() {
         loggedIn = true;
-        retryDelayNs = MIN_RETRY_DELAY_NS;
+        backoff.resetDelay();
         SessionState state = server.getState(account);
         firstRequestId = state.getNextRequestId();
         state.forEachPendingRequest((request, firstLoginNumber) -> {

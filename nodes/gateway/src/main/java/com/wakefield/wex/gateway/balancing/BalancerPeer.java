@@ -1,0 +1,143 @@
+package com.wakefield.wex.gateway.balancing;
+
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.protocol.Booleans;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.HealthQueryEncoder;
+import com.wakefield.wex.protocol.codec.HealthReplyDecoder;
+import com.wakefield.wex.protocol.codec.TransferAcceptedDecoder;
+import com.wakefield.wex.protocol.codec.TransferRequestEncoder;
+import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.ConnectionHandler;
+import com.wakefield.wex.transport.ConnectionOptions;
+import com.wakefield.wex.transport.Connector;
+import com.wakefield.wex.transport.Credentials;
+import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.liveness.HealthMeter;
+import com.wakefield.wex.transport.liveness.Timeouts;
+import java.util.BitSet;
+import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Another gateway, and what it last said of its health and load. It is connected only while it is being queried. */
+final class BalancerPeer implements ConnectionHandler {
+    private final EventLoop loop;
+    private final NodeConfig node;
+    private final Credentials credentials;
+
+    /** The sessions that it has given to this gateway, and gets back once it has recovered. */
+    private final BitSet borrowedSessions = new BitSet();
+
+    private @Nullable Connector connector;
+    private @Nullable Runnable acceptanceListener;
+    private GatewayLoad load = new GatewayLoad(0, 0);
+    private long machineDelayNs;
+    private long replyExpiryNs = Long.MIN_VALUE;
+    private long lastQueryNs;
+    private long returnNs;
+
+    BalancerPeer(EventLoop loop, NodeConfig node, Credentials credentials) {
+        this.loop = loop;
+        this.node = node;
+        this.credentials = credentials;
+    }
+
+    NodeConfig getNode() {
+        return node;
+    }
+
+    Endpoint getEndpoint() {
+        return node.getEndpoint(Service.ORDER);
+    }
+
+    GatewayLoad getLoad() {
+        return load;
+    }
+
+    long getMachineDelayNs() {
+        return loop.getNowNs() < replyExpiryNs ? machineDelayNs : HealthMeter.UNKNOWN_DELAY_NS;
+    }
+
+    BitSet getBorrowedSessions() {
+        return borrowedSessions;
+    }
+
+    void borrowSessions(BitSet sessions) {
+        borrowedSessions.or(sessions);
+        returnNs = loop.getNowNs() + Timeouts.DEFAULTS.maxMoveIntervalNs();
+    }
+
+    boolean isReturnDue() {
+        return !borrowedSessions.isEmpty() && loop.getNowNs() >= returnNs;
+    }
+
+    /**
+     * Call this at each check. It sends a query now and then while {@code isNeeded}, and disconnects some time later.
+     */
+    void pollQueries(boolean isNeeded) {
+        long elapsedNs = loop.getNowNs() - lastQueryNs;
+        if (connector == null && isNeeded) {
+            connector = new Connector(loop, List.of(getEndpoint()), ConnectionOptions.INTERNAL, credentials, this);
+            lastQueryNs = loop.getNowNs();
+        } else if (connector != null && isNeeded && elapsedNs >= Timeouts.DEFAULTS.idleProbeIntervalNs()) {
+            lastQueryNs = loop.getNowNs();
+            if (connector.getConnection().isOpen()) {
+                connector.getConnection().append(new HealthQueryEncoder());
+            }
+        } else if (elapsedNs >= Timeouts.DEFAULTS.maxMoveIntervalNs()) {
+            close();
+        }
+    }
+
+    /** {@code onAccepted} runs if the peer takes {@code sessions}. */
+    void requestTransfer(
+            BitSet sessions, long ownDelayNs, long requestsPerSecond, boolean isReturn, Runnable onAccepted) {
+        if (connector != null && connector.getConnection().isOpen()) {
+            acceptanceListener = onAccepted;
+            UnsafeBuffer payload = new UnsafeBuffer(sessions.toByteArray());
+            connector
+                    .getConnection()
+                    .append(new TransferRequestEncoder(), payload, 0, payload.capacity())
+                    .machineDelayNs(ownDelayNs)
+                    .requestsPerSecond(requestsPerSecond)
+                    .isReturn(Booleans.encode(isReturn));
+        }
+    }
+
+    void close() {
+        if (connector != null) {
+            connector.close();
+            connector = null;
+        }
+    }
+
+    @Override
+    public void onOpen(Connection connection) {
+        connection.append(new HealthQueryEncoder());
+    }
+
+    @Override
+    public void onFrame(Connection connection, Frame frame) {
+        if (frame.getType() == HealthReplyDecoder.TEMPLATE_ID) {
+            HealthReplyDecoder reply = frame.decode(new HealthReplyDecoder());
+            machineDelayNs = reply.machineDelayNs();
+            load = new GatewayLoad(reply.requestsPerSecond(), reply.loginCount());
+            replyExpiryNs = loop.getNowNs() + Timeouts.DEFAULTS.settlingTimeNs();
+        } else if (frame.getType() != TransferAcceptedDecoder.TEMPLATE_ID) {
+            throw frame.createUnexpectedTypeException();
+        } else if (acceptanceListener != null) {
+            acceptanceListener.run();
+            acceptanceListener = null;
+        }
+    }
+
+    @Override
+    public void onClose(Connection connection, DisconnectReason reason, String message) {
+        replyExpiryNs = Long.MIN_VALUE;
+        acceptanceListener = null;
+    }
+}

@@ -1,0 +1,21 @@
+package com.wakefield.wex.gateway.balancing;
+
+/** The work of a gateway, or the part of it that is to move. */
+record GatewayLoad(long requestsPerSecond, int loginCount) {
+    /** A gateway on a small machine carries this much of the surge with room for its pauses. */
+    private static final long MAX_COMBINED_REQUESTS_PER_SECOND = 150_000;
+
+    /** Twice what a cluster's plan gives one gateway. */
+    private static final int MAX_COMBINED_LOGIN_COUNT = 5_000;
+
+    boolean isIdle() {
+        return loginCount == 0;
+    }
+
+    /** An idle gateway takes any load, since another has carried it alone. */
+    boolean hasRoomFor(GatewayLoad added) {
+        return isIdle()
+                || (requestsPerSecond + added.requestsPerSecond <= MAX_COMBINED_REQUESTS_PER_SECOND
+                        && loginCount + added.loginCount <= MAX_COMBINED_LOGIN_COUNT);
+    }
+}

@@ -1,0 +1,215 @@
+package com.wakefield.wex.gateway.balancing;
+
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.protocol.Booleans;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.HealthQueryDecoder;
+import com.wakefield.wex.protocol.codec.HealthReplyEncoder;
+import com.wakefield.wex.protocol.codec.TransferAcceptedEncoder;
+import com.wakefield.wex.protocol.codec.TransferRequestDecoder;
+import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.MetricSink;
+import com.wakefield.wex.transport.liveness.ExponentialBackoff;
+import com.wakefield.wex.transport.liveness.HealthMeter;
+import com.wakefield.wex.transport.liveness.Move;
+import com.wakefield.wex.transport.liveness.MoveLog;
+import com.wakefield.wex.transport.liveness.Timeouts;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Sends the sessions of a slow gateway together to a clearly healthier one, preferably an idle one. The two agree on
+ * each transfer, so no coordinator is needed: the receiver checks its own current health and load, and then takes no
+ * other sessions until these have arrived. A receiver that had sessions of its own gives these back once their gateway
+ * has recovered, or a later surge would find two gateways' sessions on one.
+ */
+public final class SessionBalancer {
+    private static final Move RETURN = new Move(Move.Reason.RETURN, "that gateway has recovered");
+    private static final Comparator<BalancerPeer> PREFERENCE = Comparator.comparing(
+                    (BalancerPeer peer) -> !peer.getLoad().isIdle())
+            .thenComparingLong(BalancerPeer::getMachineDelayNs);
+
+    private final EventLoop loop;
+    private final NodeConfig node;
+    private final LocalGateway gateway;
+    private final MoveLog moveLog;
+    private final HealthMeter healthMeter;
+    private final ExponentialBackoff moveBackoff = ExponentialBackoff.createForMoves();
+    private final List<BalancerPeer> peers = new ArrayList<>();
+    private long requestsPerSecond;
+    private long sampledRequestCount;
+    private long sampleNs;
+    private long reservedUntilNs = Long.MIN_VALUE;
+
+    public SessionBalancer(
+            EventLoop loop, ClusterConfig config, NodeConfig node, LocalGateway gateway, MoveLog moveLog) {
+        this.loop = loop;
+        this.node = node;
+        this.gateway = gateway;
+        this.moveLog = moveLog;
+        this.healthMeter = new HealthMeter(loop, Timeouts.DEFAULTS.heartbeatIntervalNs());
+        this.sampleNs = loop.getNowNs();
+        applyConfig(config);
+        loop.createTimer(this::onTick).scheduleRepeating(Timeouts.DEFAULTS.heartbeatIntervalNs());
+    }
+
+    public void applyConfig(ClusterConfig config) {
+        List<NodeConfig> gateways = config.getNodes(NodeKind.GATEWAY);
+        peers.stream().filter(peer -> !gateways.contains(peer.getNode())).forEach(BalancerPeer::close);
+        peers.removeIf(peer -> !gateways.contains(peer.getNode()));
+        for (NodeConfig other : gateways) {
+            if (!other.name().equals(node.name()) && findPeer(other.name()).isEmpty()) {
+                peers.add(new BalancerPeer(loop, other, config.getNodeCredentials(node)));
+            }
+        }
+    }
+
+    public void collectMetrics(MetricSink sink) {
+        healthMeter.collectMetrics(sink);
+    }
+
+    /** Returns the name of the other gateway whose order port is {@code endpoint}. */
+    public Optional<String> findPeerName(String endpoint) {
+        return peers.stream()
+                .filter(peer -> peer.getEndpoint().toString().equals(endpoint))
+                .map(peer -> peer.getNode().name())
+                .findAny();
+    }
+
+    /** Handles a message from the gateway {@code peerName}. */
+    public void onPeerFrame(String peerName, Connection connection, Frame frame) {
+        if (frame.getType() == HealthQueryDecoder.TEMPLATE_ID) {
+            // The peer may have noticed a slow network, which a transfer request must find this gateway aware of too.
+            gateway.requestProbes();
+            connection
+                    .append(new HealthReplyEncoder())
+                    .machineDelayNs(getOfferedDelayNs())
+                    .requestsPerSecond(requestsPerSecond)
+                    .loginCount(gateway.getLoginCount());
+        } else if (frame.getType() == TransferRequestDecoder.TEMPLATE_ID) {
+            onTransferRequest(peerName, connection, frame);
+        } else {
+            throw frame.createUnexpectedTypeException();
+        }
+    }
+
+    private Optional<BalancerPeer> findPeer(String name) {
+        return peers.stream().filter(peer -> peer.getNode().name().equals(name)).findAny();
+    }
+
+    private long getOfferedDelayNs() {
+        return gateway.isReady() && loop.getNowNs() >= reservedUntilNs
+                ? healthMeter.getUpperBoundNs()
+                : HealthMeter.UNKNOWN_DELAY_NS;
+    }
+
+    private void onTransferRequest(String peerName, Connection connection, Frame frame) {
+        TransferRequestDecoder request = frame.decode(new TransferRequestDecoder());
+        byte[] payload = new byte[frame.getPayloadLength(request)];
+        frame.getBuffer().getBytes(frame.getPayloadOffset(request), payload);
+        BitSet sessions = BitSet.valueOf(payload);
+        GatewayLoad load = new GatewayLoad(requestsPerSecond, gateway.getLoginCount());
+        boolean isReturn = Booleans.decode(request.isReturn());
+        boolean isAccepted = isReturn
+                ? getOfferedDelayNs() != HealthMeter.UNKNOWN_DELAY_NS
+                : HealthMeter.isClearlySlower(request.machineDelayNs(), getOfferedDelayNs())
+                        && load.hasRoomFor(new GatewayLoad(request.requestsPerSecond(), sessions.cardinality()));
+        if (!isAccepted) {
+            return;
+        }
+        connection.append(new TransferAcceptedEncoder());
+        reservedUntilNs = loop.getNowNs() + Timeouts.DEFAULTS.minMoveIntervalNs();
+        // If the load is what makes a gateway slow, it must not be passed on as fast by the next one.
+        moveBackoff.tryStartAttempt(loop.getNowNs());
+        if (!isReturn && !load.isIdle()) {
+            findPeer(peerName).ifPresent(peer -> peer.borrowSessions(sessions));
+        }
+    }
+
+    private void onTick() {
+        long roundTripNs = gateway.measureRoundTripNs();
+        if (healthMeter.isUnusual(roundTripNs)) {
+            gateway.requestProbes();
+        }
+        if (!healthMeter.recordTick(roundTripNs)) {
+            return;
+        }
+        updateRequestRate();
+        long upperBoundNs = healthMeter.getUpperBoundNs();
+        boolean mayBeSlow = gateway.getLoginCount() > 0
+                && upperBoundNs != HealthMeter.UNKNOWN_DELAY_NS
+                && HealthMeter.isClearlySlower(upperBoundNs, 0);
+        for (int index = 0; index < peers.size(); index++) {
+            BalancerPeer peer = peers.get(index);
+            peer.pollQueries(mayBeSlow || peer.isReturnDue());
+            if (peer.isReturnDue()) {
+                returnSessionsIfRecovered(peer);
+            }
+        }
+        if (mayBeSlow) {
+            moveSessionsIfSlower();
+        }
+    }
+
+    /** It follows a rise at once, and a fall over seconds. */
+    private void updateRequestRate() {
+        long rate = (gateway.getRequestCount() - sampledRequestCount)
+                * 1_000_000_000
+                / Math.max(1, loop.getNowNs() - sampleNs);
+        requestsPerSecond += (rate - requestsPerSecond) / (rate > requestsPerSecond ? 2 : 32);
+        sampledRequestCount = gateway.getRequestCount();
+        sampleNs = loop.getNowNs();
+    }
+
+    private void moveSessionsIfSlower() {
+        GatewayLoad load = new GatewayLoad(requestsPerSecond, gateway.getLoginCount());
+        BalancerPeer target = null;
+        for (BalancerPeer peer : peers) {
+            if (healthMeter.isClearlySlowerThan(peer.getMachineDelayNs())
+                    && peer.getLoad().hasRoomFor(load)
+                    && (target == null || PREFERENCE.compare(peer, target) < 0)) {
+                target = peer;
+            }
+        }
+        if (target != null) {
+            transferSessions(
+                    target, gateway.findMovableSessions(), healthMeter.describeMove(target.getMachineDelayNs()));
+        }
+    }
+
+    private void returnSessionsIfRecovered(BalancerPeer owner) {
+        long ownerDelayNs = owner.getMachineDelayNs();
+        // With half of the margin of a move, the sessions do not leave again at once.
+        if (ownerDelayNs != HealthMeter.UNKNOWN_DELAY_NS
+                && !HealthMeter.isClearlySlower(2 * ownerDelayNs, 2 * healthMeter.getUpperBoundNs())) {
+            owner.getBorrowedSessions().and(gateway.findMovableSessions());
+            transferSessions(owner, (BitSet) owner.getBorrowedSessions().clone(), RETURN);
+        }
+    }
+
+    private void transferSessions(BalancerPeer target, BitSet sessions, Move move) {
+        if (sessions.isEmpty() || !moveBackoff.tryStartAttempt(loop.getNowNs())) {
+            return;
+        }
+        boolean isReturn = move.reason() == Move.Reason.RETURN;
+        target.requestTransfer(sessions, healthMeter.getLowerBoundNs(), requestsPerSecond, isReturn, () -> {
+            target.getBorrowedSessions().clear();
+            gateway.redirectSessions(sessions, target.getEndpoint());
+            String count = Integer.toString(sessions.cardinality());
+            moveLog.recordMove(
+                    String.join(
+                            " ",
+                            "has sent",
+                            count,
+                            "of its sessions to",
+                            target.getNode().name()),
+                    move);
+        });
+    }
+}
