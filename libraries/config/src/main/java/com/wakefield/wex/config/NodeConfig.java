@@ -19,6 +19,8 @@ public record NodeConfig(
         String name, NodeKind kind, String host, Map<Service, Integer> ports, int partition, int tier, int generation) {
     public static final int NO_PARTITION = -1;
 
+    static final String SPARE_GATEWAY_PREFIX = "spare-gateway-";
+
     private static final int MAX_FORMATTED_NAMES = 12;
 
     public NodeConfig {
@@ -31,6 +33,11 @@ public record NodeConfig(
                 nodes.stream().limit(MAX_FORMATTED_NAMES).map(NodeConfig::name).collect(joining(", "));
         int omittedCount = nodes.size() - MAX_FORMATTED_NAMES;
         return omittedCount > 0 ? names + " and " + omittedCount + " more" : names;
+    }
+
+    /** Returns whether sessions start elsewhere, so that this gateway stays free for those of a slow one. */
+    public boolean isSpareGateway() {
+        return kind == NodeKind.GATEWAY && name.startsWith(SPARE_GATEWAY_PREFIX);
     }
 
     public boolean isOnLoopback() {

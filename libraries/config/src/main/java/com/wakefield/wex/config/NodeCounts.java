@@ -14,9 +14,15 @@ import java.util.TreeMap;
  *
  * @param relaysPerTier starting with the tier that follows the publishers
  * @param fixShards each has three FIX gateways
+ * @param spareGateways in addition to {@code gateways}; see {@link NodeConfig#isSpareGateway}
  */
 public record NodeCounts(
-        int partitions, int gateways, int publishersPerPartition, List<Integer> relaysPerTier, int fixShards) {
+        int partitions,
+        int gateways,
+        int publishersPerPartition,
+        List<Integer> relaysPerTier,
+        int fixShards,
+        int spareGateways) {
     public static final int REPLICAS_PER_PARTITION = 3;
 
     static final int MAX_COUNT = 10_000;
@@ -25,6 +31,7 @@ public record NodeCounts(
     private static final int SUBSCRIBERS_PER_RELAY = 5_000;
 
     private static final int CHILDREN_PER_RELAY = 5;
+    private static final int GATEWAYS_PER_SPARE = 4;
 
     /** Twice as many idle sessions take half a core. */
     private static final int SESSIONS_PER_GATEWAY = 2_500;
@@ -41,6 +48,13 @@ public record NodeCounts(
         requireRange("publishers per partition", publishersPerPartition, relaysPerTier.isEmpty() ? 0 : 1, MAX_COUNT);
         relaysPerTier.forEach(count -> requireRange("relays in a tier", count, 1, MAX_COUNT));
         requireRange("FIX shards", fixShards, 0, MAX_COUNT);
+        requireRange("spare gateways", spareGateways, 0, MAX_COUNT);
+    }
+
+    /** Describes a cluster without spare gateways. */
+    public NodeCounts(
+            int partitions, int gateways, int publishersPerPartition, List<Integer> relaysPerTier, int fixShards) {
+        this(partitions, gateways, publishersPerPartition, relaysPerTier, fixShards, 0);
     }
 
     /** Describes a cluster without FIX gateways. */
@@ -88,6 +102,19 @@ public record NodeCounts(
         return relaysPerTier;
     }
 
+    /** Returns a spare for every four gateways, as far as {@code hostCount} hosts leave each a host of its own. */
+    public int computeSpareGateways(int hostCount) {
+        int edgeRelayCount = relaysPerTier.isEmpty() ? 0 : relaysPerTier.get(relaysPerTier.size() - 1);
+        int sharedHostCount = Math.max(REPLICAS_PER_PARTITION, partitions);
+        int unusedHostCount =
+                hostCount - partitions * REPLICAS_PER_PARTITION - gateways - edgeRelayCount - sharedHostCount;
+        return Math.max(0, Math.min(unusedHostCount, (gateways - 1) / GATEWAYS_PER_SPARE + 1));
+    }
+
+    public NodeCounts withSpareGateways(int count) {
+        return new NodeCounts(partitions, gateways, publishersPerPartition, relaysPerTier, fixShards, count);
+    }
+
     /** Counts the nodes of a valid cluster file. */
     public static NodeCounts of(List<NodeConfig> nodes) {
         Map<NodeKind, Integer> kindCounts = nodes.stream().collect(groupingBy(NodeConfig::kind, summingInt(node -> 1)));
@@ -95,12 +122,18 @@ public record NodeCounts(
                 .filter(node -> node.kind() == NodeKind.RELAY)
                 .collect(groupingBy(NodeConfig::tier, TreeMap::new, summingInt(node -> 1)));
         int partitions = kindCounts.getOrDefault(NodeKind.REPLICA, 0) / REPLICAS_PER_PARTITION;
+        int gatewayCount = kindCounts.getOrDefault(NodeKind.GATEWAY, 0);
+        // Without another gateway, a spare is an ordinary one.
+        int spareCount = (int) Math.min(
+                gatewayCount - 1L,
+                nodes.stream().filter(NodeConfig::isSpareGateway).count());
         return new NodeCounts(
                 partitions,
-                kindCounts.getOrDefault(NodeKind.GATEWAY, 0),
+                gatewayCount - spareCount,
                 kindCounts.getOrDefault(NodeKind.PUBLISHER, 0) / partitions,
                 List.copyOf(tierCounts.values()),
-                kindCounts.getOrDefault(NodeKind.FIX_GATEWAY, 0) / REPLICAS_PER_PARTITION);
+                kindCounts.getOrDefault(NodeKind.FIX_GATEWAY, 0) / REPLICAS_PER_PARTITION,
+                spareCount);
     }
 
     public boolean hasSameReplicaSets(NodeCounts other) {

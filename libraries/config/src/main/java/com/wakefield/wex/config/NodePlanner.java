@@ -53,6 +53,9 @@ public final class NodePlanner {
             planner.addNode("gateway-" + index, NodeKind.GATEWAY, NodeConfig.NO_PARTITION, 0);
         }
         planner.addPartitionNodes(NodeKind.REPLICA, counts.partitions(), 1, NodeCounts.REPLICAS_PER_PARTITION);
+        for (int index = 0; index < counts.spareGateways(); index++) {
+            planner.addNode(NodeConfig.SPARE_GATEWAY_PREFIX + index, NodeKind.GATEWAY, NodeConfig.NO_PARTITION, 0);
+        }
         planner.preferUnusedHosts(1);
         int tierCount = counts.relaysPerTier().size();
         for (int tier = tierCount; tier >= 1; tier--) {

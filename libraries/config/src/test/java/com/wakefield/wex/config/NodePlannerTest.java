@@ -75,6 +75,25 @@ class NodePlannerTest {
                         node -> assertThat(nodes).extracting(NodeConfig::host).containsOnlyOnce(node.host()));
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, 0", "8, 0", "9, 1", "16, 1", "32, 2"})
+    void shouldGiveSpareGatewaysOnlyHostsThatAreLeft(int hostCount, int spareCount) {
+        NodeCounts counts = new NodeCounts(1, hostCount < 32 ? 2 : 5, 0, List.of());
+        counts = counts.withSpareGateways(counts.computeSpareGateways(hostCount));
+        List<String> hosts =
+                IntStream.range(0, hostCount).mapToObj(index -> "host-" + index).toList();
+
+        List<NodeConfig> nodes = NodePlanner.planNodes(counts, hosts, 7000);
+
+        assertThat(NodeCounts.of(nodes)).isEqualTo(counts);
+        assertThat(nodes)
+                .filteredOn(NodeConfig::isSpareGateway)
+                .hasSize(spareCount)
+                .allSatisfy(spare -> assertThat(nodes)
+                        .filteredOn(node -> node.host().equals(spare.host()))
+                        .hasSize(1));
+    }
+
     @Test
     void shouldPutGatewaysAndInitialPrimariesOnTheFirstHosts() {
         assertThat(planNodes(40))

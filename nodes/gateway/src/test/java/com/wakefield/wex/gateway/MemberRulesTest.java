@@ -1,6 +1,5 @@
 package com.wakefield.wex.gateway;
 
-import com.wakefield.wex.testsupport.SimulatedLink;
 import static com.wakefield.wex.gateway.TestExchange.ACME;
 import static com.wakefield.wex.gateway.TestExchange.ZETA;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.SelfTradePrevention;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.testsupport.SimulatedLink;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -69,7 +69,9 @@ class MemberRulesTest {
         member.getSession().cancel(11, ACME);
         exchange.start(exchange.getGateway(1));
         // The library would otherwise leave the silent gateway by itself.
-        SimulatedLink standbyLink = exchange.getSimulation().getNetwork().getLink(exchange.getGateway(1).host(), "member");
+        SimulatedLink standbyLink = exchange.getSimulation()
+                .getNetwork()
+                .getLink(exchange.getGateway(1).host(), "member");
         standbyLink.setBlocked(true);
         exchange.runForMs(500);
 

@@ -42,6 +42,13 @@ public final class ClusterOptions {
     private @Nullable Integer gateways;
 
     @Option(
+            names = "--spare-gateways",
+            paramLabel = "N",
+            description = "Idle gateways that take over the sessions of a slow one"
+                    + " (default: 0, or in a plan one per four gateways if hosts are left).")
+    private @Nullable Integer spareGateways;
+
+    @Option(
             names = "--fix-shards",
             paramLabel = "N",
             description = "Sets of three FIX gateways (default: 1, or in a plan enough for --fix-sessions).")
@@ -122,6 +129,7 @@ public final class ClusterOptions {
                         requireNonNullElse(sessions, DEFAULT_SESSION_COUNT),
                         requireNonNullElse(fixSessions, Accounts.ACCOUNTS_PER_OTHER_PROTOCOL),
                         dailyFixRequestCount));
+        counts = counts.withSpareGateways(requireNonNullElse(spareGateways, counts.computeSpareGateways(hosts.size())));
         int firstPort = requireNonNullElse(basePort, LoopbackPorts.FIRST_PORT);
         return createCluster(path, NodePlanner.planNodes(counts, hosts, firstPort), ClusterSettings.DEFAULTS);
     }
@@ -132,6 +140,7 @@ public final class ClusterOptions {
         NodeCounts counts = NodeCounts.of(config.nodes());
         requireEqual("--partitions", partitions, counts.partitions());
         requireEqual("--gateways", gateways, counts.gateways());
+        requireEqual("--spare-gateways", spareGateways, counts.spareGateways());
         requireEqual("--fix-shards", fixShards, counts.fixShards());
         requireEqual("--publishers", publishers, counts.publishersPerPartition());
         requireEqual("--relays", getRelaysPerTier(), counts.relaysPerTier());
@@ -173,7 +182,8 @@ public final class ClusterOptions {
                 requireNonNullElse(gateways, defaults.gateways()),
                 requireNonNullElse(publishers, defaults.publishersPerPartition()),
                 requireNonNullElse(getRelaysPerTier(), defaults.relaysPerTier()),
-                requireNonNullElse(fixShards, defaults.fixShards()));
+                requireNonNullElse(fixShards, defaults.fixShards()),
+                requireNonNullElse(spareGateways, defaults.spareGateways()));
     }
 
     private @Nullable List<Integer> getRelaysPerTier() {

@@ -3,6 +3,8 @@ package com.wakefield.wex.load;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeCounts;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.load.fix.FixEndpoints;
@@ -41,9 +43,13 @@ record SessionPlan(Account account, double peakRate, boolean measured, List<Endp
         if (shard == null) {
             return List.of();
         }
-        List<Endpoint> nativeGateways = config.getNodes(NodeKind.GATEWAY).stream()
+        List<Endpoint> allGateways = config.getNodes(NodeKind.GATEWAY).stream()
+                .sorted(Comparator.comparing(NodeConfig::isSpareGateway))
                 .map(gateway -> gateway.getEndpoint(Service.ORDER))
                 .toList();
+        List<Endpoint> nativeGateways =
+                allGateways.subList(0, NodeCounts.of(config.nodes()).gateways());
+        List<Endpoint> spareGateways = allGateways.subList(nativeGateways.size(), allGateways.size());
         FixEndpoints fixEndpoints = new FixEndpoints(config);
         Function<Account, List<Endpoint>> gateways =
                 account -> account.protocol().isFix() ? fixEndpoints.listEndpoints(account) : nativeGateways;
@@ -62,7 +68,9 @@ record SessionPlan(Account account, double peakRate, boolean measured, List<Endp
             sessions.add(new SessionPlan(account, rate, false, gateways.apply(account)));
         }
         List<SessionPlan> shardSessions =
-                splitByCost(groupByGateway(sessions), shard.count()).get(shard.number() - 1);
+                splitByCost(groupByGateway(sessions), shard.count()).get(shard.number() - 1).stream()
+                        .map(session -> session.addSpareGateways(spareGateways))
+                        .toList();
         if (shardSessions.isEmpty()) {
             throw new IllegalArgumentException("--shard " + shard.number() + "/" + shard.count() + " gets none of the "
                     + sessions.size() + " sessions; use fewer shards");
@@ -72,6 +80,16 @@ record SessionPlan(Account account, double peakRate, boolean measured, List<Endp
                 : shardSessions.stream()
                         .map(session -> session.addSite(ClusterConfig.describeTopology(options.otherSiteNodes)))
                         .toList();
+    }
+
+    private SessionPlan addSpareGateways(List<Endpoint> spares) {
+        return account.protocol().isFix()
+                ? this
+                : new SessionPlan(
+                        account,
+                        peakRate,
+                        measured,
+                        Stream.concat(gateways.stream(), spares.stream()).toList());
     }
 
     private SessionPlan addSite(ClusterConfig site) {

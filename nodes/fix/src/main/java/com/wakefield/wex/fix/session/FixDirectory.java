@@ -15,6 +15,7 @@ import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
 import java.security.MessageDigest;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +37,9 @@ public final class FixDirectory {
         this.config = config;
         this.shard = shard;
         this.rulesByMember = config.getMemberRules();
-        this.gateways = config.getNodes(NodeKind.GATEWAY);
+        this.gateways = config.getNodes(NodeKind.GATEWAY).stream()
+                .sorted(Comparator.comparing(NodeConfig::isSpareGateway))
+                .toList();
         config.listings()
                 .forEach(listing -> partitionsBySymbol.put(Symbols.encode(listing.symbol()), listing.partition()));
         for (Account account : config.accounts()) {
@@ -108,6 +111,15 @@ public final class FixDirectory {
 
     int getGatewayCount() {
         return gateways.size();
+    }
+
+    /** Returns the index of the gateway, not a spare, at which the sessions of {@code memberId} start. */
+    long getFirstGatewayIndex(long memberId) {
+        return Math.floorMod(
+                memberId,
+                Math.max(
+                        1,
+                        gateways.stream().filter(node -> !node.isSpareGateway()).count()));
     }
 
     List<Endpoint> getGateways() {

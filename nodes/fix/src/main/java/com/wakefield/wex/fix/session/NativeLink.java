@@ -115,7 +115,8 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
                 account.protocol().isTrading() ? InputWriter.MAX_BACKLOG_BYTES : MAX_DROP_COPY_BACKLOG_BYTES;
         this.replayEndsByPartition = new long[server.getDirectory().getPartitionCount()];
         // A member's sessions share a gateway, because each gateway counts its rate limit separately.
-        this.gatewayIndex = server.getDirectory().getRules(account).getMemberId();
+        this.gatewayIndex = server.getDirectory()
+                .getFirstGatewayIndex(server.getDirectory().getRules(account).getMemberId());
     }
 
     boolean isLoggedIn() {

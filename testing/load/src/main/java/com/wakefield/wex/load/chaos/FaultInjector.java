@@ -21,6 +21,8 @@ import org.agrona.IoUtil;
 
 /** Applies faults to the nodes of a trial, and records each in the trial's faults.log. Thread-safe. */
 final class FaultInjector {
+    private static final long SHORT_PAUSE_MS = 15;
+
     private final Trial trial;
     private final LocalCluster cluster;
     private final ClusterConfig config;
@@ -102,6 +104,18 @@ final class FaultInjector {
         logEvent("resume", nodes);
         cluster.setPaused(nodes, false);
         feedOutages.onReachable(nodes);
+    }
+
+    /** Pauses {@code nodes} for about half of the time, in steps that are too short for a failover. */
+    void slowDownNodes(List<NodeConfig> nodes, long durationMs) throws IOException, InterruptedException {
+        recordFaults(Fault.Type.PAUSE, nodes);
+        for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 2 * SHORT_PAUSE_MS) {
+            cluster.setPaused(nodes, true);
+            Thread.sleep(SHORT_PAUSE_MS);
+            cluster.setPaused(nodes, false);
+            Thread.sleep(SHORT_PAUSE_MS);
+        }
+        logEvent("resume", nodes);
     }
 
     void cutLinks(Fault.Type type, NodeConfig node) throws IOException {

@@ -85,6 +85,23 @@ enum Scenario {
         }
     },
 
+    /** The primaries and a gateway become slow, so their work moves. Then the gateway that may have got it freezes. */
+    SLOW_MACHINES {
+        @Override
+        void injectFaults(FaultInjector injector, LoadRun load, SplittableRandom random)
+                throws IOException, InterruptedException {
+            waitForRandomTimeAtPeak(load, random);
+            List<NodeConfig> gateways = injector.getConfig().getNodes(NodeKind.GATEWAY);
+            List<NodeConfig> slowNodes = injector.findPrimaries();
+            slowNodes.add(gateways.get(0));
+            injector.slowDownNodes(slowNodes, SLOWDOWN_MS);
+            List<NodeConfig> lastGateway = List.of(gateways.get(gateways.size() - 1));
+            injector.pauseNodes(lastGateway);
+            Thread.sleep(RETRY_BACKLOG_MS);
+            injector.resumeNodes(lastGateway);
+        }
+    },
+
     /** SIGTERM to every primary, repeated as soon as the replicas are ready again. */
     REPEATED_HANDOVER {
         @Override
@@ -144,6 +161,7 @@ enum Scenario {
     private static final long HOT_SYMBOL_RATE = 40_000;
     private static final long BACKUP_LAG_MS = 2_000;
     private static final long RETRY_BACKLOG_MS = 300;
+    private static final long SLOWDOWN_MS = 2_000;
     private static final int MAX_START_DELAY_MS = 2_000;
 
     /** Longer than the initiators' timeout, so the old primary resumes with sessions that have moved on. */
