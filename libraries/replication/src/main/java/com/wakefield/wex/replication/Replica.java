@@ -18,6 +18,7 @@ import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
+import com.wakefield.wex.transport.liveness.HealthMeter;
 import com.wakefield.wex.transport.liveness.Move;
 import java.util.Comparator;
 import java.util.List;
@@ -354,6 +355,11 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
             }
         }
         return dueNs;
+    }
+
+    /** Returns this node's {@link HealthMeter#getUpperBoundNs}. */
+    public long getMachineDelayNs() {
+        return protocol.getHandover().getHealthMeter().getUpperBoundNs();
     }
 
     /** Returns the recent peak of the heartbeats' round trips to the nearer live peer, or 0 if none is alive. */

@@ -81,7 +81,7 @@ public final class LinkProber {
 
     /** Answers the probe that {@code connection} has just received. */
     public static void answerProbe(EventLoop loop, Connection connection, LinkProbeReplyEncoder encoder) {
-        answerProbe(loop, connection, encoder, 0, 0);
+        answerProbe(loop, connection, encoder, 0, 0, 0);
     }
 
     /** The same, with the fields that only a replica sets. */
@@ -90,13 +90,15 @@ public final class LinkProber {
             Connection connection,
             LinkProbeReplyEncoder encoder,
             long appliedPosition,
-            int gatewayCount) {
+            int gatewayCount,
+            long machineDelayNs) {
         connection
                 .append(encoder)
                 .timeNs(loop.getNowNs())
                 .maxQueuedNs(loop.getNowNs() - connection.getArrivalNs())
                 .appliedPosition(appliedPosition)
-                .gatewayCount(gatewayCount);
+                .gatewayCount(gatewayCount)
+                .machineDelayNs(machineDelayNs);
         connection.flushUnlessPaced();
     }
 

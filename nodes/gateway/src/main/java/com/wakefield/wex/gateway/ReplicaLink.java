@@ -82,6 +82,7 @@ final class ReplicaLink implements ConnectionHandler {
     private long epoch;
     private long acknowledgedSequence;
     private long progressNs;
+    private long machineDelayNs;
     private int creditPerMs;
     private boolean stalled;
 
@@ -156,6 +157,11 @@ final class ReplicaLink implements ConnectionHandler {
         return historyIds;
     }
 
+    /** Returns the delay that the replica's machine adds, as of the last probe. */
+    long getMachineDelayNs() {
+        return machineDelayNs;
+    }
+
     long getEpoch() {
         return epoch;
     }
@@ -217,7 +223,7 @@ final class ReplicaLink implements ConnectionHandler {
                 listener.onAck(this, ackDecoder);
             }
             case LinkProbeReplyDecoder.TEMPLATE_ID -> {
-                frame.decode(probeReplyDecoder);
+                machineDelayNs = frame.decode(probeReplyDecoder).machineDelayNs();
                 listener.onGatewayCount(this, probeReplyDecoder.gatewayCount());
                 lagDetector.setAppliedPosition(probeReplyDecoder.appliedPosition());
                 prober.onReply(probeReplyDecoder.timeNs(), probeReplyDecoder.maxQueuedNs(), connection.getArrivalNs());

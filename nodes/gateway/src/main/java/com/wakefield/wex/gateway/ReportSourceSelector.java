@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
+import com.wakefield.wex.transport.liveness.HealthMeter;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -41,6 +42,7 @@ final class ReportSourceSelector {
     private @Nullable ReplicaLink substitute;
     private long substituteEndNs = Long.MIN_VALUE;
     private int recentChangeCount;
+    private boolean wasPreferredCurrent;
     private long epoch;
 
     // The last input whose answer has arrived, and when the source last made such progress.
@@ -85,6 +87,10 @@ final class ReportSourceSelector {
         if (isAnswered && link.getAcknowledgedSequence() != answeredSequence) {
             answeredSequence = link.getAcknowledgedSequence();
             progressNs = loop.getNowNs();
+        }
+        // Another replica acknowledges less often than the source, so between its acknowledgements it looks late.
+        if (substitute != null && link == router.getCandidates().get(0) && isCurrent(link)) {
+            wasPreferredCurrent = true;
         }
         watchAck(link);
     }
@@ -155,15 +161,21 @@ final class ReportSourceSelector {
                 link.getProber().requestProbe();
             }
         }
-        if (substitute != null
-                && loop.getNowNs() >= substituteEndNs
-                && isCurrent(router.getCandidates().get(0))) {
+        if (substitute != null && loop.getNowNs() >= substituteEndNs && canReturnFrom(substitute)) {
             substitute = null;
             hasChanged = true;
         }
+        wasPreferredCurrent = false;
         if (hasChanged) {
             select(epoch);
         }
+    }
+
+    /** A slow machine is current between its pauses, and each return to it would delay reports again. */
+    private boolean canReturnFrom(ReplicaLink source) {
+        ReplicaLink preferred = router.getCandidates().get(0);
+        return (wasPreferredCurrent || isCurrent(preferred))
+                && !HealthMeter.isClearlySlower(preferred.getMachineDelayNs(), source.getMachineDelayNs());
     }
 
     /** Returns whether {@code link} has matched the last answered input about as early as the source. */

@@ -98,6 +98,17 @@ class SlowMachineTest {
                 .containsEntry("moves reason slow", 1.0);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void shouldNotReturnToTheReportsOfASlowBackup(int backupIndex) {
+        long undisturbedNs = measureP99Ns();
+        slowDown(exchange.getBackups(0).get(backupIndex), Slowness.PAUSES);
+        member.sendOrdersForMs(1_000);
+        member.takeAnswers();
+
+        assertThat(measureP99Ns()).isLessThan(2 * undisturbedNs);
+    }
+
     @Test
     void shouldPreferAnIdleGateway() {
         NodeConfig spare = exchange.addGateway();

@@ -179,7 +179,8 @@ final class LinkServer implements Acceptor {
                         connection,
                         probeReplyEncoder,
                         replica.getAppliedPosition(),
-                        gatewayRoutes.countRunningGateways());
+                        gatewayRoutes.countRunningGateways(),
+                        replica.getMachineDelayNs());
                 return;
             }
             if (frame.getType() == LoginPresenceDecoder.TEMPLATE_ID) {
