@@ -115,6 +115,15 @@ public record NodeCounts(
         return new NodeCounts(partitions, gateways, publishersPerPartition, relaysPerTier, fixShards, count);
     }
 
+    /** If all gateways are spares, one of them counts as an ordinary one. */
+    public static int countSpareGateways(List<NodeConfig> nodes) {
+        long gatewayCount =
+                nodes.stream().filter(node -> node.kind() == NodeKind.GATEWAY).count();
+        return (int) Math.min(
+                Math.max(0, gatewayCount - 1),
+                nodes.stream().filter(NodeConfig::isSpareGateway).count());
+    }
+
     /** Counts the nodes of a valid cluster file. */
     public static NodeCounts of(List<NodeConfig> nodes) {
         Map<NodeKind, Integer> kindCounts = nodes.stream().collect(groupingBy(NodeConfig::kind, summingInt(node -> 1)));
@@ -122,14 +131,10 @@ public record NodeCounts(
                 .filter(node -> node.kind() == NodeKind.RELAY)
                 .collect(groupingBy(NodeConfig::tier, TreeMap::new, summingInt(node -> 1)));
         int partitions = kindCounts.getOrDefault(NodeKind.REPLICA, 0) / REPLICAS_PER_PARTITION;
-        int gatewayCount = kindCounts.getOrDefault(NodeKind.GATEWAY, 0);
-        // Without another gateway, a spare is an ordinary one.
-        int spareCount = (int) Math.min(
-                gatewayCount - 1L,
-                nodes.stream().filter(NodeConfig::isSpareGateway).count());
+        int spareCount = countSpareGateways(nodes);
         return new NodeCounts(
                 partitions,
-                gatewayCount - spareCount,
+                kindCounts.getOrDefault(NodeKind.GATEWAY, 0) - spareCount,
                 kindCounts.getOrDefault(NodeKind.PUBLISHER, 0) / partitions,
                 List.copyOf(tierCounts.values()),
                 kindCounts.getOrDefault(NodeKind.FIX_GATEWAY, 0) / REPLICAS_PER_PARTITION,

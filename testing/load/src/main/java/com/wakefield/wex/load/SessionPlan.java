@@ -48,7 +48,7 @@ record SessionPlan(Account account, double peakRate, boolean measured, List<Endp
                 .map(gateway -> gateway.getEndpoint(Service.ORDER))
                 .toList();
         List<Endpoint> nativeGateways =
-                allGateways.subList(0, NodeCounts.of(config.nodes()).gateways());
+                allGateways.subList(0, allGateways.size() - NodeCounts.countSpareGateways(config.nodes()));
         List<Endpoint> spareGateways = allGateways.subList(nativeGateways.size(), allGateways.size());
         FixEndpoints fixEndpoints = new FixEndpoints(config);
         Function<Account, List<Endpoint>> gateways =
