@@ -1,7 +1,6 @@
 package com.wakefield.wex.server.warmup;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.Conflation;
@@ -39,14 +38,13 @@ import java.util.SplittableRandom;
  * failover of another relay's subscribers would run in the interpreter.
  */
 public final class FeedWarmUp {
-    private static final int BOOK_COUNT = 200_000;
-    private static final long TIMEOUT_NS = SECONDS.toNanos(6);
+    private static final int MIN_BOOK_COUNT = 200_000;
 
     private static final int CONNECT_TIMEOUT_MS = 200;
     private static final int SUBSCRIBER_COUNT = 50;
     private static final int SYMBOLS_PER_SUBSCRIBER = 10;
 
-    private static final long RECONNECT_INTERVAL_NS = MILLISECONDS.toNanos(3);
+    private static final long RECONNECT_INTERVAL_NS = MILLISECONDS.toNanos(10);
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final Queue<FeedClient> subscribers = new ArrayDeque<>();
@@ -96,11 +94,15 @@ public final class FeedWarmUp {
                 new RelayNode(loop, config, relay);
             }
             loop.createTimer(this::replaceSubscriber).scheduleRepeating(RECONNECT_INTERVAL_NS);
-            long endNs = loop.getClock().getMonotonicNs() + TIMEOUT_NS;
-            while (bookCount < BOOK_COUNT && loop.getNowNs() < endNs) {
+            // These stay long enough for probes and heartbeats.
+            for (int index = 0; index < SUBSCRIBER_COUNT; index++) {
+                createSubscriber();
+            }
+            Runnable iteration = () -> {
                 journal.sendEntry(loop.getClock().getWallClockNs());
                 loop.runOnce(0);
-            }
+            };
+            new WarmUpRounds(loop.getClock()).runUntilCompiled(iteration, () -> bookCount >= MIN_BOOK_COUNT);
         }
         return bookCount;
     }
@@ -109,6 +111,10 @@ public final class FeedWarmUp {
         if (subscribers.size() == SUBSCRIBER_COUNT) {
             subscribers.remove().close();
         }
+        subscribers.add(createSubscriber());
+    }
+
+    private FeedClient createSubscriber() {
         FeedOptions options = new FeedOptions(
                 new FeedTopology(config).getEdgeRelays(0),
                 config.getAccounts(AccessProtocol.FEED).get(0).credentials(),
@@ -119,6 +125,6 @@ public final class FeedWarmUp {
         random.ints(SYMBOLS_PER_SUBSCRIBER, 0, config.listings().size())
                 .forEach(index -> subscriber.subscribe(
                         Symbols.encode(config.listings().get(index).symbol())));
-        subscribers.add(subscriber);
+        return subscriber;
     }
 }

@@ -2,7 +2,6 @@ package com.wakefield.wex.server.warmup;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.config.ClusterConfig;
@@ -11,8 +10,6 @@ import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.SettingsTable;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
-import java.lang.management.CompilationMXBean;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -32,11 +29,7 @@ public final class OrderPathWarmUp {
     private static final long BRIEF_TIMEOUT_NS = SECONDS.toNanos(10);
     private static final long BRIEF_IDLE_NS = MICROSECONDS.toNanos(200);
 
-    /** A restarted replica is missing for this long, and further time compiles little that trading needs. */
-    private static final long TIMEOUT_NS = SECONDS.toNanos(12);
-
-    private static final long ROUND_NS = MILLISECONDS.toNanos(500);
-    private static final int FAULT_ROUND_COUNT = 6;
+    private static final int FAULT_CYCLE_COUNT = 2;
     private static final int REQUESTS_PER_FAULT = 4_000;
 
     /** Beyond the default deadline of an order, and below an election timeout. */
@@ -45,15 +38,14 @@ public final class OrderPathWarmUp {
     /** Enough for deep books, and for the compilation of code that one request in a hundred runs. */
     private static final int MIN_REPORT_COUNT = 500_000;
 
-    /** The warm-up ends after a round in which the compilers have run for less than this share of the time. */
-    private static final double MAX_COMPILER_UTILIZATION = 0.2;
-
     private static final String SNAPSHOT_INTERVAL_BYTES = Integer.toString(1 << 20);
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final PrivateNodes nodes;
     private final EventLoop clientLoop;
     private final WarmUpClients clients;
+    private long requestCount;
+    private long nextFaultRequestCount;
 
     private OrderPathWarmUp(PrivateNodes nodes, EventLoop clientLoop, WarmUpClients clients) {
         this.nodes = nodes;
@@ -125,45 +117,32 @@ public final class OrderPathWarmUp {
     }
 
     private void runUntilCompiled() {
-        long endNs = getNowNs() + TIMEOUT_NS;
+        WarmUpRounds rounds = new WarmUpRounds(clientLoop.getClock());
         sendFirstRequests();
-        for (int round = 0; round < FAULT_ROUND_COUNT; round++) {
-            runRound(round % 3 == 0 ? nodes::startHandovers : this::pauseAnyNode);
-            if (round % 3 == 0) {
-                nodes.restartPrimaries();
-            } else if (round % 3 == 1) {
-                nodes.restartGateways();
-            }
+        for (int cycle = 0; cycle < FAULT_CYCLE_COUNT; cycle++) {
+            rounds.runRound(() -> runIterationWithFault(nodes::startHandovers));
+            nodes.restartPrimaries();
+            rounds.runRound(() -> runIterationWithFault(this::pauseAnyNode));
+            nodes.restartGateways();
+            rounds.runRound(() -> runIterationWithFault(this::pauseAnyNode));
         }
         // A publisher's matcher has other listeners, for which the replica's should not be optimized.
         nodes.stopPublishers();
-        boolean isCompiled = false;
-        while (!isCompiled && getNowNs() < endNs) {
-            long startMs = getCompilationTimeMs();
-            runRound(() -> {});
-            isCompiled = clients.getReportCount() >= MIN_REPORT_COUNT
-                    && getCompilationTimeMs() - startMs < MAX_COMPILER_UTILIZATION * NANOSECONDS.toMillis(ROUND_NS);
+        rounds.runUntilCompiled(() -> runIteration(0), () -> clients.getReportCount() >= MIN_REPORT_COUNT);
+    }
+
+    private void runIterationWithFault(Runnable fault) {
+        runIteration(0);
+        if (requestCount >= nextFaultRequestCount) {
+            nextFaultRequestCount = requestCount + REQUESTS_PER_FAULT;
+            fault.run();
         }
     }
 
-    private void runRound(Runnable fault) {
-        long endNs = getNowNs() + ROUND_NS;
-        int requestCount = 0;
-        while (getNowNs() < endNs) {
-            requestCount += runIteration(0);
-            if (requestCount >= REQUESTS_PER_FAULT) {
-                requestCount = 0;
-                fault.run();
-            }
-        }
-    }
-
-    /** Returns the number of requests sent. */
-    private int runIteration(long maxWaitNs) {
-        int requestCount = clients.sendBurst();
+    private void runIteration(long maxWaitNs) {
+        requestCount += clients.sendBurst();
         clientLoop.runOnce(maxWaitNs);
         nodes.runOnce(getNowNs());
-        return requestCount;
     }
 
     private void pauseAnyNode() {
@@ -172,12 +151,5 @@ public final class OrderPathWarmUp {
 
     private long getNowNs() {
         return clientLoop.getClock().getMonotonicNs();
-    }
-
-    private static long getCompilationTimeMs() {
-        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
-        return compiler == null || !compiler.isCompilationTimeMonitoringSupported()
-                ? 0
-                : compiler.getTotalCompilationTime();
     }
 }

@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 final class WarmUpJournal implements Acceptor, ConnectionHandler {
     private static final int SESSION = 1;
     private static final int MAX_ORDERS_PER_ENTRY = 128;
-    private static final int RECENT_ORDER_COUNT = 1 << 15;
+    private static final int RECENT_ORDER_COUNT = 1 << 16;
     private static final int LEVEL_COUNT = 64;
 
     private final ClusterConfig config;
@@ -133,7 +133,7 @@ final class WarmUpJournal implements Acceptor, ConnectionHandler {
     private void encodeOrder(int orderIndex) {
         int listingIndex = orderIndex / 2 % symbols.length;
         int referencePrice = config.listings().get(listingIndex).getReferenceTickPrice();
-        int priceOffset = random.nextInt(-2, LEVEL_COUNT) * Prices.getTickSize(referencePrice);
+        int priceOffset = random.nextInt(-8, LEVEL_COUNT) * Prices.getTickSize(referencePrice);
         boolean isBuy = orderIndex % 2 == 0;
         orderBuffer.setMemory(Frame.HEADER_LENGTH, OrderInputEncoder.BLOCK_LENGTH, (byte) 0);
         RequestEncoder request = orderInput.session(SESSION).loginNumber(1).request();
