@@ -1,15 +1,15 @@
 # The bugs that testing/simulator/check-mutations plants in this module, one at a time.
 
 # Saving entries
-define_mutation acknowledge-from-one-copy PrimaryRole \
-  'Math.min(storedPosition,' 'Math.max(storedPosition,'
-define_mutation count-one-backup-as-two PrimaryRole \
+define_mutation acknowledge-from-one-copy Quorum \
+  'Math.min(ownStoredPosition,' 'Math.max(ownStoredPosition,'
+define_mutation count-one-backup-as-two Quorum \
   'Math.min(firstPosition, secondPosition)' 'Math.max(firstPosition, secondPosition)'
 define_mutation announce-an-unsynced-copy PrimaryRole \
   'Math.max(storedPosition, state.getSavedPosition())' 'journal.getEndPosition()'
 test=StalledDiskScenarioTest#shouldAcknowledgeWithoutAGapWhileThePrimarysWritesBlock \
-  define_mutation wait-for-the-primarys-disk PrimaryRole \
-  'Math.max(backupsPosition,' 'Math.max(0,'
+  define_mutation wait-for-the-primarys-disk Quorum \
+  'Math.max(peersPosition,' 'Math.max(0,'
 define_mutation answer-a-recovery-with-the-synced-end ReplicaProtocol \
   'JournalEnd end = storage.getJournalEnd();' 'JournalEnd end = storage.getSyncer().getSyncedEnd();'
 test=ReplicationScenarioTest#shouldNotVoteForAJournalThatLacksAnUnsyncedSavedEntry \
@@ -46,8 +46,17 @@ test=ReplicationScenarioTest#shouldNeverRemoveASavedEntryWhileARestartedBackupRe
    long commitPosition = Math.max(state.getSavedPosition(), storage.getApplier().getPosition());
    if (commitPosition < journal.getEndPosition()) { storage.getSyncer().truncateJournal(commitPosition); }'
 test=ReplicationScenarioTest#shouldNotCountAnAcknowledgementFromAnEarlierEpochOfTheSamePrimary \
-  define_mutation keep-acknowledgements-of-an-older-epoch PrimaryRole \
-  'Arrays.fill(acknowledgedPositions, 0);' ''
+  define_mutation keep-acknowledgements-of-an-older-epoch Quorum \
+  'epochs[peerIndex] == epoch' 'true'
+test=StalledDiskScenarioTest#shouldReplyFromABackupBeforeThePrimaryKnowsThatAnOrderIsSaved \
+  define_mutation acknowledge-only-to-the-primary BackupRole \
+  'peer.hasRole(ReplicaRole.BACKUP)' 'false'
+test=StalledDiskScenarioTest#shouldNotReplyWhileOnlyOneBackupHasSyncedAnOrder \
+  define_mutation count-a-backups-own-unsynced-copy BackupRole \
+  'computeSavedPosition(state.getEpoch(), storedPosition,' 'computeSavedPosition(state.getEpoch(), journal.getEndPosition(),'
+test=replication.consensus.QuorumTest \
+  define_mutation save-beyond-the-own-journal Quorum \
+  'secondPosition), ownEndPosition)' 'secondPosition), Long.MAX_VALUE)'
 test=replication.SlowDiskTest#shouldStepDownWithoutAWriteWhenTheBacklogIsFull \
   define_mutation stay-primary-with-a-full-backlog PrimaryRole \
   'stepDown("the disk is too slow");' ''
@@ -113,6 +122,9 @@ test=replication.RollbackTest \
 test=replication.ReplacedFileTest#shouldRebuildWhenTheCurrentOutputSegmentIsDeleted \
   define_mutation write-to-an-unlinked-segment CurrentSegment \
   'file.isUnlinked()' 'false'
+test=replication.log.OutputLogTest \
+  define_mutation pad-over-later-output OutputLog \
+  'WriteMode.DIRECT' 'WriteMode.DIRECT_PADDED'
 define_mutation ignore-record-checksums RecordBuffer \
   'return (int) crc.getValue();' 'return 0;'
 define_mutation never-backfill-history LogRepairer \

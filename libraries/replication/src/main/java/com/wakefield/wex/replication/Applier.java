@@ -15,6 +15,9 @@ final class Applier<S extends StateMachine> {
     /** A replica with more unapplied entries lags. Gateways keep less than this in flight, even during an overload. */
     static final int MAX_CURRENT_LAG_BYTES = 512 * 1024;
 
+    /** About 200 orders, or 100 us. The event loop replicates between slices, so a backlog delays no later commit. */
+    private static final int SLICE_LENGTH = 4 * 1024;
+
     private static final int HASH_HISTORY_LENGTH = 4096;
 
     private final S stateMachine;
@@ -75,8 +78,7 @@ final class Applier<S extends StateMachine> {
             workCount = (int) (cursor.getPosition() - position);
             applyCompletedEntries(pipeline);
         }
-        // A small batch keeps the event loop responsive while it works off a backlog.
-        return workCount > 0 ? workCount : cursor.poll(savedPosition, LogRecord.MAX_LENGTH);
+        return workCount > 0 ? workCount : cursor.poll(savedPosition, SLICE_LENGTH);
     }
 
     /** Applies every entry in the state machine's pipeline. */

@@ -147,6 +147,7 @@ final class BackupRole {
         if (peer == primary && append.epoch() == state.getEpoch() && reconciled) {
             primaryStoredPosition = append.storedPosition();
             primarySavedPosition = append.savedPosition();
+            peerSet.getQuorum().recordStoredPosition(peer.getIndex(), append.epoch(), primaryStoredPosition);
             if (!journal.appendEntries(
                     frame.getBuffer(), frame.getPayloadOffset(append), frame.getPayloadLength(append))) {
                 LOG.warn("the disk is too slow; pausing replication at position {}", journal.getEndPosition());
@@ -214,14 +215,27 @@ final class BackupRole {
         }
     }
 
-    private void acknowledge(Peer peer, long storedPosition) {
+    private void acknowledge(Peer currentPrimary, long storedPosition) {
         if (storedPosition > acknowledgedPosition) {
             acknowledgedPosition = storedPosition;
-            peer.getConnection().append(ackEncoder).epoch(state.getEpoch()).storedPosition(storedPosition);
-            peer.getConnection().flushUnlessPaced();
+            for (int index = 0; index < peerSet.getPeers().size(); index++) {
+                Peer peer = peerSet.getPeers().get(index);
+                // The other backup can do without: the primary tells it later.
+                if (peer == currentPrimary
+                        || (journal.isSyncedBeforeAck()
+                                && peer.hasRole(ReplicaRole.BACKUP)
+                                && !peer.getConnection().isWriteBlocked())) {
+                    peer.getConnection()
+                            .append(ackEncoder)
+                            .epoch(state.getEpoch())
+                            .storedPosition(storedPosition);
+                    peer.getConnection().flushUnlessPaced();
+                }
+            }
         }
-        // An entry of the current epoch in both this journal and another is saved, before the primary knows it.
-        long sharedPosition = Math.min(storedPosition, primaryStoredPosition);
+        // An entry of the current epoch in any two journals is saved, before the primary knows it.
+        long sharedPosition =
+                peerSet.getQuorum().computeSavedPosition(state.getEpoch(), storedPosition, journal.getEndPosition());
         if (journal.getIndex().isInLastEpoch(state.getEpoch(), sharedPosition)) {
             state.advanceSavedPosition(sharedPosition);
         }

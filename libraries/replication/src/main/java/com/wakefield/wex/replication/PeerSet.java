@@ -6,6 +6,7 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.PeerStatusDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.replication.consensus.Quorum;
 import com.wakefield.wex.replication.follower.FollowerServer;
 import com.wakefield.wex.transport.Acceptor;
 import com.wakefield.wex.transport.Connection;
@@ -45,6 +46,7 @@ final class PeerSet implements Acceptor {
 
     private final EventLoop loop;
     private final ReplicaOptions options;
+    private final Quorum quorum;
     private final ReplicaState state;
     private final Handler handler;
     private final List<Peer> peers;
@@ -56,6 +58,7 @@ final class PeerSet implements Acceptor {
     PeerSet(EventLoop loop, ReplicaOptions options, ReplicaState state, Handler handler) {
         this.loop = loop;
         this.options = options;
+        this.quorum = new Quorum(options.index());
         this.state = state;
         this.handler = handler;
         this.peers = IntStream.range(0, ReplicaOptions.REPLICA_COUNT)
@@ -86,6 +89,10 @@ final class PeerSet implements Acceptor {
             peer.setConnection(null);
             handler.onDisconnect(peer);
         }
+    }
+
+    Quorum getQuorum() {
+        return quorum;
     }
 
     List<Peer> getPeers() {

@@ -18,7 +18,6 @@ import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.StageLatencies.Stage;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
@@ -46,7 +45,6 @@ final class PrimaryRole {
     private final Journal journal;
     private final List<BackupStream> streams = new ArrayList<>();
     private final AppendEncoder appendEncoder = new AppendEncoder();
-    private final long[] acknowledgedPositions = new long[ReplicaOptions.REPLICA_COUNT];
     private final EntryClock entryClock;
     private long storedPosition;
     private long timedPosition;
@@ -69,7 +67,6 @@ final class PrimaryRole {
      */
     void start(long historyId) {
         state.setRole(ReplicaRole.PRIMARY);
-        Arrays.fill(acknowledgedPositions, 0);
         timedPosition = 0;
         electionNs = loop.getNowNs();
         firstEntrySaved = false;
@@ -138,7 +135,8 @@ final class PrimaryRole {
             return 1;
         }
         storedPosition = storage.getSyncer().getStoredPosition();
-        long savedPosition = computeSavedPosition();
+        long savedPosition =
+                peerSet.getQuorum().computeSavedPosition(state.getEpoch(), storedPosition, journal.getEndPosition());
         if (journal.getIndex().isInLastEpoch(state.getEpoch(), savedPosition)) {
             state.advanceSavedPosition(savedPosition);
             if (!firstEntrySaved) {
@@ -204,8 +202,6 @@ final class PrimaryRole {
 
     void onAppendAck(Peer peer, AppendAckDecoder ack) {
         if (isPrimaryOf(ack.epoch())) {
-            acknowledgedPositions[peer.getIndex()] =
-                    Math.max(acknowledgedPositions[peer.getIndex()], ack.storedPosition());
             for (int index = 0; index < streams.size(); index++) {
                 if (streams.get(index).peer == peer) {
                     streams.get(index).acknowledgedPosition = ack.storedPosition();
@@ -223,14 +219,6 @@ final class PrimaryRole {
             }
             stepDown("the disk is too slow");
         }
-    }
-
-    /** Returns the median of the three journals' stored positions. The two backups' are enough. */
-    private long computeSavedPosition() {
-        long firstPosition = acknowledgedPositions[peerSet.getPeers().get(0).getIndex()];
-        long secondPosition = acknowledgedPositions[peerSet.getPeers().get(1).getIndex()];
-        long backupsPosition = Math.min(Math.min(firstPosition, secondPosition), journal.getEndPosition());
-        return Math.max(backupsPosition, Math.min(storedPosition, Math.max(firstPosition, secondPosition)));
     }
 
     /** A restarted backup catches up before it acknowledges. A second empty entry records when that outage ended. */

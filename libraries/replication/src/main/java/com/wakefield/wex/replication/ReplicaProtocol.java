@@ -246,7 +246,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
         Connection connection = peer.getConnection();
         switch (frame.getType()) {
             case AppendDecoder.TEMPLATE_ID -> backupRole.onAppend(peer, frame);
-            case AppendAckDecoder.TEMPLATE_ID -> primaryRole.onAppendAck(peer, frame.decode(ackDecoder));
+            case AppendAckDecoder.TEMPLATE_ID -> onAppendAck(peer, frame.decode(ackDecoder));
             case PeerStatusDecoder.TEMPLATE_ID -> onStatus(peer, frame.decode(statusDecoder));
             case VoteRequestDecoder.TEMPLATE_ID -> election.onVoteRequest(peer, frame.decode(new VoteRequestDecoder()));
             case VoteResponseDecoder.TEMPLATE_ID ->
@@ -276,6 +276,11 @@ final class ReplicaProtocol implements PeerSet.Handler {
         backupRole.onDisconnect(peer);
         election.onDisconnect(peer);
         divergenceDetector.onDisconnect(peer);
+    }
+
+    private void onAppendAck(Peer peer, AppendAckDecoder ack) {
+        peerSet.getQuorum().recordStoredPosition(peer.getIndex(), ack.epoch(), ack.storedPosition());
+        primaryRole.onAppendAck(peer, ack);
     }
 
     private void onStatus(Peer peer, PeerStatusDecoder status) {

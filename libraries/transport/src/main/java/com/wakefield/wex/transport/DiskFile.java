@@ -5,6 +5,20 @@ import java.nio.ByteBuffer;
 
 /** An open file. Written data survives a process crash at once, and a power loss after {@link #sync}. */
 public interface DiskFile extends AutoCloseable {
+    int PAGE_LENGTH = 4096;
+
+    /**
+     * How a handle writes. The direct modes are for appending: a write may repeat the bytes that the preceding ones
+     * have put in its first page. Durability needs {@link #sync} in every mode.
+     */
+    enum WriteMode {
+        BUFFERED,
+        /** Bypasses the page cache, except for a partial last page. */
+        DIRECT,
+        /** Bypasses the page cache, and may fill the rest of a partial last page with zeros. */
+        DIRECT_PADDED
+    }
+
     /** Reads until {@code destination} is full or the file ends, and returns the number of bytes read. */
     int read(ByteBuffer destination, long fileOffset);
 
@@ -36,6 +50,11 @@ public interface DiskFile extends AutoCloseable {
      * Waits until the device has the data written to this file. Unlike {@link #sync}, this guarantees no durability.
      */
     default void writeBack() {}
+
+    /** Returns whether the file system supports {@code mode}. If it does not, writes stay buffered. */
+    default boolean trySetWriteMode(WriteMode mode) {
+        return mode == WriteMode.BUFFERED;
+    }
 
     /** Advises that a read through this handle should fetch only the requested range from the device. */
     default void disableReadAhead() {}

@@ -7,6 +7,7 @@ final class PacedFile implements DiskFile {
     private final IoScheduler scheduler;
     private final DiskFile file;
     private int dirtyLength;
+    private boolean direct;
 
     PacedFile(IoScheduler scheduler, DiskFile file) {
         this.scheduler = scheduler;
@@ -44,7 +45,7 @@ final class PacedFile implements DiskFile {
                 scheduler.acquireBandwidth(chunkLength);
                 file.write(source.limit(source.position() + chunkLength), chunkOffset);
                 chunkOffset += chunkLength;
-                dirtyLength += chunkLength;
+                dirtyLength += direct ? 0 : chunkLength;
                 if (dirtyLength == IoScheduler.CHUNK_LENGTH) {
                     writeBack();
                 }
@@ -79,6 +80,13 @@ final class PacedFile implements DiskFile {
     public void writeBack() {
         dirtyLength = 0;
         file.writeBack();
+    }
+
+    @Override
+    public boolean trySetWriteMode(WriteMode mode) {
+        boolean isSupported = file.trySetWriteMode(mode);
+        direct = isSupported && mode != WriteMode.BUFFERED;
+        return isSupported;
     }
 
     @Override

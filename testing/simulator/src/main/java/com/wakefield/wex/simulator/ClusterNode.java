@@ -77,6 +77,7 @@ final class ClusterNode extends SupervisedProcess {
         SimulatedDisk disk = getHost().getDisk("generation-" + config.generation());
         if (config.kind() == NodeKind.REPLICA && config.name().endsWith(ARCHIVING_REPLICA_SUFFIX)) {
             disk.mountSubdirectory(SegmentArchiver.DIRECTORY_NAME);
+            disk.disableDirectIo();
         }
         return disk;
     }

@@ -7,6 +7,7 @@ import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.transport.Node;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Replicas that sync before they acknowledge. */
@@ -25,6 +26,35 @@ class StalledDiskScenarioTest extends ScriptedScenario {
 
         assertThat(primary.hasRole(Node.Role.PRIMARY)).isTrue();
         primary.getDisk().setLatencyNs(0);
+    }
+
+    @Test
+    void shouldReplyFromABackupBeforeThePrimaryKnowsThatAnOrderIsSaved() {
+        primary.getDisk().stallWrites(STALL.toNanos());
+        blockLinks(backups, List.of(primary));
+
+        assertOrdersAreAccepted(1);
+    }
+
+    @Test
+    void shouldAcknowledgeWhileThePrimarysWritesBlockAndTheBackupsCannotReachEachOther() {
+        primary.getDisk().stallWrites(STALL.toNanos());
+        blockLinks(backups, backups);
+
+        assertOrdersAreAccepted(10);
+    }
+
+    @Test
+    void shouldNotReplyWhileOnlyOneBackupHasSyncedAnOrder() {
+        primary.getDisk().stallWrites(STALL.toNanos());
+        backups.get(0).getDisk().stallWrites(STALL.toNanos());
+
+        RequestDecoder order = enterOrder(trader, Side.BUY);
+
+        simulation.runFor(STALL.dividedBy(4));
+        assertThat(getReportTypes(trader, order)).isEmpty();
+        simulation.runFor(STALL);
+        assertThat(getReportTypes(trader, order)).containsExactly(ReportType.ACCEPTED);
     }
 
     /** A restarted backup that stopped at the primary's synced end would count as recovered without a saved order. */

@@ -42,6 +42,7 @@ public final class SimulatedDisk implements DiskTree {
     private final Map<String, SimulatedDisk> subdirectories = new TreeMap<>();
     private long capacityBytes = Long.MAX_VALUE;
     private boolean linkable = true;
+    private boolean supportsDirectIo = true;
     private boolean readOnly;
     private long latencyNs;
     private long syncLatencyNs;
@@ -200,6 +201,11 @@ public final class SimulatedDisk implements DiskTree {
         return Math.max(writeStallEndNs, syncStallEndNs);
     }
 
+    /** Makes the direct modes of {@link DiskFile#trySetWriteMode} fail from now on. */
+    public void disableDirectIo() {
+        supportsDirectIo = false;
+    }
+
     /** Makes every modification fail. */
     public void setReadOnly(boolean readOnly) {
         this.readOnly = readOnly;
@@ -343,6 +349,7 @@ public final class SimulatedDisk implements DiskTree {
     private final class Handle implements DiskFile {
         private final String name;
         private final FileContent content;
+        private boolean padsWrites;
         private boolean closed;
 
         Handle(String name, FileContent content) {
@@ -372,6 +379,12 @@ public final class SimulatedDisk implements DiskTree {
                 length = Math.max(0, Math.min(length, maxSize - fileOffset));
             }
             getOpenContent().write(source, fileOffset, (int) length);
+            if (padsWrites && !source.hasRemaining()) {
+                long endOffset = fileOffset + length;
+                long maxPaddingLength = capacityBytes == Long.MAX_VALUE ? PAGE_LENGTH : getSize() - endOffset;
+                int paddingLength = (int) Math.min(Math.floorMod(-endOffset, PAGE_LENGTH), maxPaddingLength);
+                content.write(ByteBuffer.allocate(paddingLength), endOffset, paddingLength);
+            }
             if (source.hasRemaining()) {
                 throw new UncheckedIOException(DISK_FULL_MESSAGE, new IOException(DISK_FULL_MESSAGE));
             }
@@ -404,6 +417,12 @@ public final class SimulatedDisk implements DiskTree {
                 throw new UncheckedIOException(IO_ERROR_MESSAGE, new IOException(IO_ERROR_MESSAGE));
             }
             getOpenContent().sync();
+        }
+
+        @Override
+        public boolean trySetWriteMode(WriteMode mode) {
+            padsWrites = supportsDirectIo && mode == WriteMode.DIRECT_PADDED;
+            return supportsDirectIo || mode == WriteMode.BUFFERED;
         }
 
         @Override

@@ -189,8 +189,8 @@ public abstract class CachedLog implements AutoCloseable {
     }
 
     /**
-     * Returns the length of the whole cached records from {@code position} that are contiguous and fit one batch, or 0
-     * if no record starts there.
+     * Returns the length of the whole cached records from {@code position} that are contiguous and, unless there is
+     * only one, fit {@code maxLength}, or 0 if no record starts there.
      */
     final int getCachedBatchLength(long position, long limitPosition, int maxLength) {
         int offset = getCacheOffset(position);
@@ -201,7 +201,7 @@ public abstract class CachedLog implements AutoCloseable {
             boolean isRecordStart = record.getPosition() == position + length
                     && recordLength >= LogRecord.HEADER_LENGTH
                     && recordLength <= LogRecord.MAX_LENGTH;
-            if (!isRecordStart || length + recordLength > maxLength) {
+            if (!isRecordStart || (length > 0 && length + recordLength > maxLength)) {
                 break;
             }
             length += recordLength;

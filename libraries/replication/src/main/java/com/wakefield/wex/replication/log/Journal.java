@@ -131,7 +131,7 @@ public final class Journal extends CachedLog {
         return LogRecord.MAX_PAYLOAD_LENGTH - openPayloadLength;
     }
 
-    /** While {@code surging}, new segments are not filled with zeros. */
+    /** While {@code surging}, new segments are filled with zeros only by direct I/O. */
     public void setSurging(boolean surging) {
         preallocator.setSurging(surging);
     }

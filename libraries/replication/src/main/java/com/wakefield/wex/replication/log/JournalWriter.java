@@ -1,6 +1,7 @@
 package com.wakefield.wex.replication.log;
 
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.transport.DiskFile.WriteMode;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -43,6 +44,7 @@ final class JournalWriter implements AutoCloseable {
         this.ring = ring.createView();
         this.ringLength = ringLength;
         this.syncBeforeAck = syncBeforeAck;
+        files.setWriteMode(WriteMode.DIRECT_PADDED);
     }
 
     long getWrittenPosition() {
@@ -73,6 +75,8 @@ final class JournalWriter implements AutoCloseable {
         if (running) {
             throw new IllegalStateException("cannot move the journal's end to " + newEndPosition + " during a sync");
         }
+        // The handle remembers the bytes before the previous end.
+        files.close();
         endPosition = newEndPosition;
         writtenPosition = newEndPosition;
         syncedPosition = newSyncedPosition;

@@ -67,7 +67,7 @@ public final class LogCursor {
         return poll(limitPosition, RecordBuffer.BATCH_LENGTH);
     }
 
-    /** Like {@link #poll(long)}, but a batch from memory has at most {@code maxCachedLength} bytes. */
+    /** Like {@link #poll(long)}, but a batch from memory has one record, or at most {@code maxCachedLength} bytes. */
     public int poll(long limitPosition, int maxCachedLength) {
         if (position >= limitPosition || loop.getNowNs() < nextLoadNs) {
             return 0;

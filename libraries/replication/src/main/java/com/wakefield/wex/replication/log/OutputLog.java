@@ -6,6 +6,7 @@ import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.transport.BackgroundFailures;
 import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.DiskFile.WriteMode;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
 import java.util.stream.Stream;
@@ -42,6 +43,7 @@ public final class OutputLog extends CachedLog implements OutputAppender {
         super(loop, disk, LogKind.OUTPUT, sizes, failures);
         writeWorker = loop.createWorker("output-writer");
         writeFiles = openFiles();
+        writeFiles.setWriteMode(WriteMode.DIRECT);
         writeLength = Math.min(MAX_WRITE_LENGTH, sizes.cacheLength() / 2);
         writeBuffer = new RecordBuffer(writeLength);
         maxBacklog = sizes.ringLength() - LogRecord.MAX_LENGTH;

@@ -7,8 +7,6 @@ import java.nio.ByteBuffer;
 
 /** A raw segment file without its {@link SegmentHeader}: offset 0 is the segment's first byte of the log. */
 record RawSegmentFile(DiskFile file) implements DiskFile {
-    private static final int PAGE_LENGTH = 4096;
-
     /** If this throws, {@code destination} has the bytes before the first unreadable page. */
     @Override
     public int read(ByteBuffer destination, long segmentOffset) {
@@ -63,6 +61,11 @@ record RawSegmentFile(DiskFile file) implements DiskFile {
     @Override
     public void writeBack() {
         file.writeBack();
+    }
+
+    @Override
+    public boolean trySetWriteMode(WriteMode mode) {
+        return file.trySetWriteMode(mode);
     }
 
     @Override

@@ -6,6 +6,7 @@ import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.replication.DataDeletedException;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskFile;
+import com.wakefield.wex.transport.DiskFile.WriteMode;
 import com.wakefield.wex.transport.WriteBackException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,6 +27,7 @@ public final class SegmentFiles implements AutoCloseable {
     private final int segmentLength;
     private @Nullable DiskFile rawFile;
     private @Nullable CompressedSegment compressedSegment;
+    private WriteMode writeMode = WriteMode.BUFFERED;
     private boolean writable;
     private boolean prefersCompressed;
     private boolean reopened;
@@ -87,6 +89,7 @@ public final class SegmentFiles implements AutoCloseable {
                 selectSegment(nextPosition);
                 rawFile = directory.openWritable(openSegmentPosition);
                 writable = true;
+                rawFile.trySetWriteMode(writeMode);
             }
             int limit = limitToSegment(source, nextPosition);
             int length = source.remaining();
@@ -150,6 +153,11 @@ public final class SegmentFiles implements AutoCloseable {
             throw new UncheckedIOException(new IOException("Input/output error in another thread's sync of "
                     + directory.getRawName(failedEndPosition - 1) + " in " + directory.getDisk()));
         }
+    }
+
+    /** Applies to the files that are opened from now on, where the file system supports {@code mode}. */
+    void setWriteMode(WriteMode mode) {
+        writeMode = mode;
     }
 
     /** Returns a handle for another thread, which does not repeat the last directory sync of this one. */

@@ -1,39 +1,47 @@
 package com.wakefield.wex.replication.log;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.wakefield.wex.transport.BackgroundFailures;
 import com.wakefield.wex.transport.BackgroundFailures.Job;
+import com.wakefield.wex.transport.Clock;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.DiskFile;
+import com.wakefield.wex.transport.DiskFile.WriteMode;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
 import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Prepares the journal's next segment in the background. Appends then allocate neither disk blocks nor page cache, and
  * a sync has no metadata to write. It recycles the raw file of a compressed segment, whose old records are invalid at
  * any other position, or else fills a new file with zeros.
  *
- * <p>The zeros double the journal's writes, so they get only the bandwidth that the disk can spare. The file stays
- * sparse in a surge, as does what is not filled after three quarters of the current segment. See journal/disk-writes.md
- * and journal/compact-journal.md.
+ * <p>The zeros double the journal's writes, so they are spread over the time in which the journal uses the current
+ * segment. What is not filled after three quarters of it stays sparse. Without direct I/O, so does the whole file in a
+ * surge. See journal/direct-appends.md and journal/disk-writes.md.
  */
 final class SegmentPreallocator {
     private static final String SPARE_FILE_NAME = "spare-segment.tmp";
     private static final String RECYCLED_FILE_NAME = "recycled-segment.tmp";
     private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(64 * 1024);
+    private static final long FILL_INTERVAL_NS = MILLISECONDS.toNanos(2);
 
     private final Disk disk;
     private final SegmentDirectory directory;
     private final BackgroundFailures failures;
     private final int segmentLength;
+    private final boolean prefersDirectAppends;
     private final Worker worker;
-    private long endPosition;
+    private final Clock clock;
+    private final AtomicLong endPosition = new AtomicLong();
     private long nextCheckPosition;
-    private long fillDeadlinePosition = Long.MAX_VALUE;
-    private volatile boolean fillOverdue;
     private volatile boolean surging;
 
-    SegmentPreallocator(EventLoop loop, CachedLog journal) {
+    SegmentPreallocator(EventLoop loop, Journal journal) {
+        this.prefersDirectAppends = journal.isSyncedBeforeAck();
+        this.clock = loop.getClock();
         this.directory = journal.getPacedDirectory();
         this.disk = directory.getDisk();
         this.failures = journal.getFailures();
@@ -42,7 +50,7 @@ final class SegmentPreallocator {
         // A power loss can undo the renaming of a spare file that entries were then written to.
         disk.delete(SPARE_FILE_NAME);
         if (directory.isMissing(journal.getEndPosition())) {
-            writeSpareFile(journal.getDirectory());
+            writeSpareFile(journal.getDirectory(), 0);
             directory.installSegment(SPARE_FILE_NAME, journal.getEndPosition());
         }
         onAppended(journal.getEndPosition());
@@ -63,19 +71,14 @@ final class SegmentPreallocator {
     }
 
     void onAppended(long newEndPosition) {
-        endPosition = newEndPosition;
-        if (endPosition >= nextCheckPosition) {
+        endPosition.setRelease(newEndPosition);
+        if (newEndPosition >= nextCheckPosition) {
             nextCheckPosition = Long.MAX_VALUE;
-            fillDeadlinePosition = endPosition + segmentLength / 4 * 3L;
-            fillOverdue = false;
             Runnable task = () -> {
                 evictSegmentsBefore(directory.getSegmentPosition(newEndPosition));
-                writeSpareFile(directory);
+                writeSpareFile(directory, newEndPosition);
             };
             failures.execute(Job.PREALLOCATION, worker, task, this::installSpareFile, this::awaitNextSegment);
-        } else if (endPosition >= fillDeadlinePosition) {
-            fillDeadlinePosition = Long.MAX_VALUE;
-            fillOverdue = true;
         }
     }
 
@@ -88,15 +91,19 @@ final class SegmentPreallocator {
                 .forEach(disk::evictFromCache);
     }
 
-    private void writeSpareFile(SegmentDirectory target) {
-        if (disk.exists(RECYCLED_FILE_NAME)) {
+    private void writeSpareFile(SegmentDirectory target, long startPosition) {
+        boolean isRecycled = disk.exists(RECYCLED_FILE_NAME);
+        if (isRecycled) {
             disk.rename(RECYCLED_FILE_NAME, SPARE_FILE_NAME);
             // A power loss must not restore the file's earlier name once it is overwritten.
             disk.syncDirectory();
-            loadSpareFile(target.getDisk());
         }
         try (DiskFile file = target.openRawFile(SPARE_FILE_NAME)) {
-            fillWithZeros(file);
+            boolean isDirect = prefersDirectAppends && file.trySetWriteMode(WriteMode.DIRECT);
+            if (isRecycled && !isDirect) {
+                loadSpareFile(target.getDisk());
+            }
+            fillWithZeros(file, isDirect, startPosition);
             if (file.getSize() < segmentLength) {
                 file.write(ByteBuffer.allocate(1), segmentLength - 1);
             }
@@ -104,13 +111,20 @@ final class SegmentPreallocator {
         }
     }
 
-    private void fillWithZeros(DiskFile file) {
+    private void fillWithZeros(DiskFile file, boolean isDirect, long startPosition) {
         ByteBuffer zeros = ZEROS.duplicate();
-        int fileOffset = (int) file.getSize();
-        while (fileOffset < segmentLength && !fillOverdue && !surging) {
-            int length = Math.min(zeros.capacity(), segmentLength - fileOffset);
-            file.write(zeros.position(0).limit(length), fileOffset);
-            fileOffset += length;
+        long previousUsedLength = endPosition.get() - startPosition;
+        for (long fileOffset = file.getSize(); fileOffset < segmentLength; fileOffset += zeros.limit()) {
+            long usedLength = endPosition.get() - startPosition;
+            if (usedLength >= segmentLength / 4 * 3L || (surging && !isDirect)) {
+                return;
+            }
+            // A burst of zeros would delay the syncs. While the journal is idle there are none.
+            if (usedLength > previousUsedLength && fileOffset > usedLength * 3 / 2) {
+                clock.sleepUntil(clock.getMonotonicNs() + FILL_INTERVAL_NS);
+            }
+            previousUsedLength = usedLength;
+            file.write(zeros.clear().limit((int) Math.min(zeros.capacity(), segmentLength - fileOffset)), fileOffset);
         }
     }
 
@@ -137,6 +151,6 @@ final class SegmentPreallocator {
 
     /** Without a spare file, the journal's writer creates the segment. */
     private void awaitNextSegment() {
-        nextCheckPosition = directory.getSegmentPosition(endPosition) + segmentLength;
+        nextCheckPosition = directory.getSegmentPosition(endPosition.get()) + segmentLength;
     }
 }

@@ -10,6 +10,7 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 
 /** A file of a {@link FileSystemDisk}. */
 final class FileSystemFile implements DiskFile {
@@ -17,6 +18,7 @@ final class FileSystemFile implements DiskFile {
     private final PageCacheControl pageCache;
     private final FileChannel channel;
     private final Optional<Object> fileKey;
+    private @Nullable DirectAppender appender;
 
     FileSystemFile(Path path, PageCacheControl pageCache, OpenOption... options) throws IOException {
         this.path = path;
@@ -50,9 +52,10 @@ final class FileSystemFile implements DiskFile {
     @Override
     public void write(ByteBuffer source, long fileOffset) {
         try {
-            long offset = fileOffset;
-            while (source.hasRemaining()) {
-                offset += channel.write(source, offset);
+            if (appender == null) {
+                writeFully(channel, source, fileOffset);
+            } else {
+                appender.write(source, fileOffset);
             }
         } catch (IOException e) {
             throw FileSystemDisk.describeFailure("write", path, e);
@@ -70,6 +73,9 @@ final class FileSystemFile implements DiskFile {
 
     @Override
     public void truncate(long size) {
+        if (appender != null) {
+            appender.discardLastPage();
+        }
         try {
             channel.truncate(size);
         } catch (IOException e) {
@@ -102,13 +108,36 @@ final class FileSystemFile implements DiskFile {
     }
 
     @Override
+    public boolean trySetWriteMode(WriteMode mode) {
+        CloseHelper.quietClose(appender);
+        appender = null;
+        if (mode != WriteMode.BUFFERED) {
+            DirectAppender opened = DirectAppender.tryOpen(path, channel, mode == WriteMode.DIRECT_PADDED)
+                    .orElse(null);
+            // The second descriptor is opened by name, which may refer to another file by now.
+            if (opened == null || isUnlinked()) {
+                CloseHelper.quietClose(opened);
+                return false;
+            }
+            appender = opened;
+        }
+        return true;
+    }
+
+    @Override
     public void disableReadAhead() {
         pageCache.disableReadAhead(channel);
     }
 
     @Override
     public void close() {
-        CloseHelper.quietClose(channel);
+        CloseHelper.quietCloseAll(appender, channel);
+    }
+
+    static void writeFully(FileChannel channel, ByteBuffer source, long fileOffset) throws IOException {
+        for (long offset = fileOffset; source.hasRemaining(); ) {
+            offset += channel.write(source, offset);
+        }
     }
 
     /** Linux marks the pages that it could not write as clean. Without them, readers see what the disk really holds. */
