@@ -27,6 +27,7 @@ public final class OutputLog extends CachedLog implements OutputAppender {
     private static final long MAX_EVICTION_INTERVAL_NS = MILLISECONDS.toNanos(500);
 
     private final Worker writeWorker;
+    private final Worker syncWorker;
     private final SegmentFiles writeFiles;
     private final RecordBuffer writeBuffer;
     private final int writeLength;
@@ -42,6 +43,7 @@ public final class OutputLog extends CachedLog implements OutputAppender {
     public OutputLog(EventLoop loop, Disk disk, LogSizes sizes, BackgroundFailures failures) {
         super(loop, disk, LogKind.OUTPUT, sizes, failures);
         writeWorker = loop.createWorker("output-writer");
+        syncWorker = loop.createWorker("output-syncer");
         writeFiles = openFiles();
         writeFiles.setWriteMode(WriteMode.DIRECT);
         writeLength = Math.min(MAX_WRITE_LENGTH, sizes.cacheLength() / 2);
@@ -81,12 +83,20 @@ public final class OutputLog extends CachedLog implements OutputAppender {
         return isBacklogFull() && writing && nowNs - lastWriteNs > MAX_WRITE_DELAY_NS;
     }
 
-    /** Syncs the written records. A failure stops the replica: the page cache would hide which ones are lost. */
+    /**
+     * Syncs the written records while writing continues. A failure stops the replica: the
+     * page cache would hide which ones are lost.
+     */
     public void syncInBackground(Runnable onComplete) {
         long startPosition = syncStartPosition;
         long endPosition = getWrittenPosition();
         syncStartPosition = endPosition;
-        writeWorker.execute(() -> writeFiles.syncAppended(startPosition, endPosition), onComplete);
+        Runnable task = () -> {
+            try (SegmentFiles files = openFiles()) {
+                files.syncAppended(startPosition, endPosition);
+            }
+        };
+        syncWorker.execute(task, onComplete);
     }
 
     /** Starts a background write if one is due. */
