@@ -60,9 +60,14 @@ class OverloadDelayTest {
     }
 
     @Test
+    void shouldAcknowledgeAtMostTheQueueLimitLaterBehindASlowMatcher() {
+        checkAddedDelay(Bottleneck.MATCHER, 2, Answer::answerDelayNs);
+    }
+
+    @Test
     @ExpectedFailure(bug = 415, message = "the added delay")
     void shouldAcknowledgeAcceptedOrdersAtMostTheQueueLimitLater() {
-        checkAddedDelay(Bottleneck.MATCHER, 2, Answer::answerDelayNs);
+        checkAddedDelay(Bottleneck.GATEWAY, 2, Answer::answerDelayNs);
     }
 
     private void checkAddedDelay(Bottleneck bottleneck, double loadFactor, ToLongFunction<Answer> delay) {

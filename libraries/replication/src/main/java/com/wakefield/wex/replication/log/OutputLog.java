@@ -84,8 +84,8 @@ public final class OutputLog extends CachedLog implements OutputAppender {
     }
 
     /**
-     * Syncs the written records while writing continues. A failure stops the replica: the
-     * page cache would hide which ones are lost.
+     * Syncs the written records while writing continues. A failure stops the replica: the page cache would hide which
+     * ones are lost.
      */
     public void syncInBackground(Runnable onComplete) {
         long startPosition = syncStartPosition;
