@@ -20,6 +20,8 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [matcher-limits](matcher-limits.md) | Bounding the work of sweeps and the total of open orders |
 | [independent-reference-book](independent-reference-book.md) | Why a tester's book of rules 2 differs from rules 3, case by case |
 | [order-path-latency](order-path-latency.md) | The changes that let one machine carry the surge, in the order in which they were tried |
+| [warm-up](warm-up.md) | Why the first surge of a process was its slowest |
+| [cpu-plan](cpu-plan.md) | Time slices, pinning, the number of gateways and JVM options |
 | [one-partition](one-partition.md) | One partition at 1.5 million messages a second, against Aeron Cluster |
 | [order-age](order-age.md) | Measuring an order's whole wait, stopping at a stall, and sharing the window |
 | [two-order-limits](two-order-limits.md) | A queue limit on running clocks, and a deadline for everything else |
