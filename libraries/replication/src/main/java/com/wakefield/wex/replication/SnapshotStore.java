@@ -162,7 +162,7 @@ public final class SnapshotStore<S extends StateMachine> {
                 input.readLong());
     }
 
-    static List<String> listNewestFirst(Disk disk) {
+    public static List<String> listNewestFirst(Disk disk) {
         return disk.listFiles().stream()
                 .filter(FILE_NAME.asMatchPredicate())
                 .sorted(Comparator.reverseOrder())

@@ -30,7 +30,6 @@ final class PublisherBooks implements BookSource {
     private static final int BATCH_CAPACITY = 32;
 
     private final EventLoop loop;
-    private final MatchingEngine engine;
     private final Conflator conflator;
     private final BookTopics topics;
     private final long pollIntervalNs;
@@ -53,6 +52,7 @@ final class PublisherBooks implements BookSource {
     /** The topic whose book was due while its auction ran, or {@link BookTopics#NO_TOPIC}. */
     private int withheldTopicIndex = BookTopics.NO_TOPIC;
 
+    private MatchingEngine engine;
     private int nextSlice;
     private int listedBookCount;
 
@@ -74,6 +74,12 @@ final class PublisherBooks implements BookSource {
 
     Conflator getConflator() {
         return conflator;
+    }
+
+    /** Continues with another matcher, which must not be behind the previous one. Call {@link #setCurrent} next. */
+    void setEngine(MatchingEngine newEngine) {
+        engine = newEngine;
+        listedBookCount = 0;
     }
 
     /** Sets whether the matcher is at the end of the journal. While it is not, every book is published as stale. */

@@ -18,6 +18,7 @@ import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.replication.SavedEntry;
+import com.wakefield.wex.replication.follower.FollowerOptions;
 import com.wakefield.wex.replication.follower.JournalCursor;
 import com.wakefield.wex.replication.follower.JournalFollower;
 import com.wakefield.wex.transport.BackgroundFailures;
@@ -27,7 +28,10 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.RestartRequiredException;
 import com.wakefield.wex.transport.StageLatencies.Stage;
+import java.io.DataInput;
+import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The root of one partition's market data. It replays the saved journal through its own matcher, so nothing that it or
@@ -47,7 +51,25 @@ public final class PublisherNode implements ManagedNode {
     private final JournalFollower follower;
     private final ClientDrain drain;
     private final BackgroundFailures failures;
+    private final Disk disk;
+    private final FollowerOptions followerOptions;
+    private final long snapshotIntervalBytes;
+    private @Nullable InterimMatcher interim;
+
+    /** The matcher whose books are published: {@link #engine}, or for a while that of {@link #interim}. */
+    private MatchingEngine publishedEngine;
+
+    private long appliedPosition;
     private int recoveryNumber;
+    private boolean areBooksCurrent;
+    private boolean isItchBacklogged;
+    private boolean isPaused;
+
+    /** Parses the state in a replica's snapshot, whose layout this module does not know. */
+    @FunctionalInterface
+    public interface SnapshotReader {
+        void readMatcher(DataInput snapshot, MatchingEngine engine) throws IOException;
+    }
 
     public PublisherNode(EventLoop loop, Disk disk, ClusterConfig cluster, NodeConfig node) {
         this(loop, disk, List.of(), cluster, node);
@@ -67,6 +89,11 @@ public final class PublisherNode implements ManagedNode {
                 .load(disk, cluster.settings().reservedOrders());
         JournalCursor start = checkpoint.header().cursor();
         engine = checkpoint.engine();
+        publishedEngine = engine;
+        appliedPosition = start.position();
+        this.disk = disk;
+        followerOptions = new FeedTopology(cluster).createFollowerOptions(node);
+        snapshotIntervalBytes = cluster.settings().snapshotIntervalBytes();
         books = new PublisherBooks(loop, engine, listings, cluster.settings().feedIntervalMs());
         itchFeed = new ItchFeed(
                 loop, disk, cluster, node, engine, checkpoint.header().itch(), new ItchStorageListener());
@@ -81,11 +108,26 @@ public final class PublisherNode implements ManagedNode {
         itchFeed.setRecoveryNumber(recoveryNumber);
         follower = new JournalFollower(
                 loop,
-                new FeedTopology(cluster).createFollowerOptions(node),
+                followerOptions,
                 start,
                 checkpointer.getOwnStartEntry(),
                 checkpointer::rebuildPublisher,
                 new JournalListener());
+    }
+
+    /**
+     * Publishes the books from a replica's snapshot until this publisher's own replay is current, if that snapshot is
+     * far ahead of the checkpoint. Call this once, directly after the constructor.
+     */
+    public void startInterimBooks(SnapshotReader reader) {
+        long minPosition = appliedPosition + (snapshotIntervalBytes + 1) / 2;
+        Disk pacedDisk = loop.getIoScheduler().createPacedDisk(disk);
+        interim = new InterimMatcher(loop, pacedDisk, followerOptions, minPosition, reader, new InterimListener());
+    }
+
+    /** Returns whether the ITCH log is current too, which a ready publisher's need not be. */
+    public boolean isItchCurrent() {
+        return follower.isCurrent();
     }
 
     /** Also serves {@code session}. Its logins run {@code onLogin}, and wait until another thread has completed it. */
@@ -95,24 +137,25 @@ public final class PublisherNode implements ManagedNode {
 
     @Override
     public Role getRole() {
-        return follower.isCurrent() ? Role.UP : Role.RECOVERING;
+        return areBooksCurrent ? Role.UP : Role.RECOVERING;
     }
 
     @Override
     public void collectMetrics(MetricSink sink) {
         books.getConflator().collectMetrics(sink);
         failures.collectMetrics(sink);
-        marketMetrics.collectMetrics(sink, engine, loop.getNowNs());
+        marketMetrics.collectMetrics(sink, publishedEngine, loop.getNowNs());
+        sink.addGauge("itch_current", "1 if the publisher accepts ITCH and GLIMPSE logins.", isItchCurrent() ? 1 : 0);
     }
 
     @Override
     public boolean lacksPartition(int partition) {
-        return partition == ownPartition && !follower.isCurrent();
+        return partition == ownPartition && !areBooksCurrent;
     }
 
     @Override
     public boolean isReady() {
-        return !drain.hasStarted() && follower.isCurrent();
+        return !drain.hasStarted() && areBooksCurrent;
     }
 
     @Override
@@ -125,7 +168,12 @@ public final class PublisherNode implements ManagedNode {
     @Override
     public void registerOperations(OperationRegistry registry) {
         registry.register(SeenEntry.QUERY, (operator, query) -> {
-            SavedEntry entry = follower.getLastKnownEntry();
+            SavedEntry entry = interim != null
+                            && interim.getSeenEntry()
+                                    .end()
+                                    .isAfter(follower.getLastKnownEntry().end())
+                    ? interim.getSeenEntry()
+                    : follower.getLastKnownEntry();
             return new SeenEntry(entry.end().lastEpoch(), entry.end().position(), entry.historyIds());
         });
         registry.register(DeliveryOperations.POLL_ITCH_READERS, (operator, request) -> itchFeed.listReaders());
@@ -154,6 +202,9 @@ public final class PublisherNode implements ManagedNode {
     @Override
     public void close() {
         engine.close();
+        if (interim != null) {
+            interim.close();
+        }
         checkpointer.close();
         itchFeed.close();
     }
@@ -165,10 +216,73 @@ public final class PublisherNode implements ManagedNode {
         }
     }
 
+    /** Publishes the books of a matcher that is current, without going backwards, and pauses the one that can wait. */
+    private void selectMatcher() {
+        if (interim != null
+                && follower.isCurrent()
+                && (publishedEngine == engine || appliedPosition >= interim.getPosition())) {
+            publishMatcher(engine, true);
+            interim.stop();
+            interim = null;
+        }
+        if (interim != null && interim.isCurrent() && interim.getPosition() >= appliedPosition) {
+            publishMatcher(interim.getEngine(), true);
+        } else {
+            publishMatcher(
+                    publishedEngine,
+                    publishedEngine == engine ? follower.isCurrent() : interim != null && interim.isCurrent());
+        }
+        if (interim != null) {
+            interim.setPaused(follower.isCurrent());
+        }
+        boolean yieldsToInterim =
+                interim != null && interim.isFollowing() && !interim.isCurrent() && !follower.isCurrent();
+        if (isPaused != (isItchBacklogged || yieldsToInterim)) {
+            isPaused = !isPaused;
+            follower.setReadEnabled(!isPaused);
+        }
+    }
+
+    private void publishMatcher(MatchingEngine source, boolean current) {
+        if (source == publishedEngine && current == areBooksCurrent) {
+            return;
+        }
+        if (source != publishedEngine) {
+            publishedEngine = source;
+            books.setEngine(source);
+        }
+        areBooksCurrent = current;
+        books.setCurrent(current);
+        readinessMonitor.setMissingPartitions(current ? PartitionSet.NONE : PartitionSet.ALL);
+    }
+
+    private final class InterimListener implements JournalFollower.Listener {
+        @Override
+        public void onEntry(LogRecord entry) {
+            if (publishedEngine != engine) {
+                books.onEntryApplied(entry.getTimestampNs());
+            }
+        }
+
+        @Override
+        public void onConfirmation(long timeNs) {
+            if (publishedEngine != engine) {
+                books.setConfirmedNs(timeNs);
+            }
+        }
+
+        @Override
+        public void onCurrentChange(boolean current) {
+            selectMatcher();
+        }
+    }
+
     private final class ItchStorageListener implements ItchFeed.StorageListener {
         @Override
         public void onBacklogChange(boolean backlogged) {
-            follower.setReadEnabled(!backlogged);
+            isItchBacklogged = backlogged;
+            // The matcher is in the middle of an entry.
+            loop.execute(PublisherNode.this::selectMatcher);
         }
 
         @Override
@@ -184,14 +298,22 @@ public final class PublisherNode implements ManagedNode {
         public void onEntry(LogRecord entry) {
 
             itchFeed.applyEntry(entry);
-            books.onEntryApplied(entry.getTimestampNs());
+            appliedPosition = entry.getEndPosition();
+            if (publishedEngine == engine) {
+                books.onEntryApplied(entry.getTimestampNs());
+            }
+            if (interim != null) {
+                selectMatcher();
+            }
             checkpointer.onEntryApplied(entry);
             loop.getStageLatencies().record(Stage.FEED, loop.getClock().getWallClockNs() - entry.getTimestampNs());
         }
 
         @Override
         public void onConfirmation(long timeNs) {
-            books.setConfirmedNs(timeNs);
+            if (publishedEngine == engine) {
+                books.setConfirmedNs(timeNs);
+            }
         }
 
         @Override
@@ -204,7 +326,7 @@ public final class PublisherNode implements ManagedNode {
             if (Recoveries.getRecoveryNumber(epoch) <= recoveryNumber) {
                 return;
             }
-            if (follower.getSeenEntry().end().position() > 0) {
+            if (follower.getSeenEntry().end().position() > 0 || publishedEngine != engine) {
                 checkpointer.deleteCheckpoint();
                 throw new RestartRequiredException(
                         "an operator has recovered the partition, so this publisher must rebuild its books");
@@ -215,9 +337,8 @@ public final class PublisherNode implements ManagedNode {
 
         @Override
         public void onCurrentChange(boolean current) {
-            books.setCurrent(current);
             itchFeed.setCurrent(current);
-            readinessMonitor.setMissingPartitions(current ? PartitionSet.NONE : PartitionSet.ALL);
+            selectMatcher();
         }
     }
 }

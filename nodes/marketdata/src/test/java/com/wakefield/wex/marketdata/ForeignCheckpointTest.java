@@ -30,7 +30,7 @@ class ForeignCheckpointTest {
         if (isMisaligned) {
             feed.partition.appendControlInput(ControlInputs.encodeMarketHours(true));
         }
-        restartOnCopy(orderCount, CheckpointFile.NAME, "itch.log");
+        restartOnCopy(orderCount, CheckpointFile.NAME, "itch.log", "itch.index");
         VerifyingSubscriber subscriber = feed.startSubscriber(0, 10, 0);
         subscriber.subscribe(TestClusters.ACME);
         feed.getProcess("replica-0-0").pause();
@@ -48,7 +48,7 @@ class ForeignCheckpointTest {
 
     @Test
     void shouldRebuildIfOnlyTheItchLogIsTheCopys() {
-        restartOnCopy(COPY_ORDER_COUNT, "itch.log");
+        restartOnCopy(COPY_ORDER_COUNT, "itch.log", "itch.index");
         feed.waitUntil(feed.getNode(PUBLISHER)::isReady);
 
         assertThat(feed.getReplica(0).getLastSubscribedPosition()).isZero();

@@ -185,7 +185,7 @@ class PublisherNodeTest {
     void shouldKeepPublishingWhenACheckpointDoesNotFitOnTheDisk() {
         VerifyingSubscriber subscriber = feed.subscribeToAll(0, 10, 0);
         SimulatedDisk disk = feed.getDisk(PUBLISHER);
-        disk.setCapacityBytes(64 * 1024 + 100);
+        disk.setCapacityBytes(12 * 1024);
 
         for (int index = 0; feed.partition.getEndPosition() < TestClusters.CHECKPOINT_INTERVAL_BYTES; index++) {
             enterRestingOrder(index);
@@ -194,7 +194,7 @@ class PublisherNodeTest {
 
         assertThat(RecordedMetrics.collectFrom(feed.getNode(PUBLISHER)))
                 .containsEntry("background_failures task checkpoint", 1.0);
-        assertThat(disk.listFiles()).containsExactly("directory-id", "itch.log");
+        assertThat(disk.listFiles()).containsExactly("directory-id", "itch.index", "itch.log");
         assertThat(subscriber.isCurrent()).isTrue();
         disk.setCapacityBytes(Long.MAX_VALUE);
         feed.tradeFor(1_000);

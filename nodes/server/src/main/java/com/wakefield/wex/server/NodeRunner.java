@@ -17,6 +17,7 @@ import com.wakefield.wex.fix.FixGatewayNode;
 import com.wakefield.wex.gateway.GatewayNode;
 import com.wakefield.wex.marketdata.PublisherNode;
 import com.wakefield.wex.marketdata.RelayNode;
+import com.wakefield.wex.partition.PartitionState;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.replication.DataDeletedException;
 import com.wakefield.wex.replication.ReplicaOptions;
@@ -275,6 +276,7 @@ final class NodeRunner {
                 Stream.concat(directories.stream(), missingDayDisk.stream()).toList(),
                 startConfig,
                 nodeConfig);
+        publisher.startInterimBooks(PartitionState::readMatcher);
         earlierSessionJob
                 .startIfNeeded(directories, nodeConfig.partition())
                 .ifPresent(session -> publisher.serveUnfinishedSession(session, () -> {}));

@@ -9,6 +9,7 @@ import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.gateway.GatewayNode;
 import com.wakefield.wex.marketdata.PublisherNode;
 import com.wakefield.wex.marketdata.RelayNode;
+import com.wakefield.wex.partition.PartitionState;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.replication.DataDeletedException;
 import com.wakefield.wex.replication.DataDirectory;
@@ -135,13 +136,14 @@ final class ClusterNode extends SupervisedProcess {
         return wasEverDamaged;
     }
 
-    /** Returns whether the node is ready, and as a replica has also verified or fetched its whole history. */
+    /** Returns whether the node is ready, and has also verified, fetched or derived its whole history. */
     boolean isReady() {
         return node != null
                 && isOnCurrentDay()
                 && node.isReady()
                 && (!(node instanceof ReplicaNode replica)
-                        || replica.getReplica().hasVerifiedHistory());
+                        || replica.getReplica().hasVerifiedHistory())
+                && (!(node instanceof PublisherNode publisher) || publisher.isItchCurrent());
     }
 
     boolean hasRole(Node.Role role) {
@@ -311,7 +313,11 @@ final class ClusterNode extends SupervisedProcess {
                         cluster.getParameters().logSizes(),
                         cluster.getParameters().hasMatcherThreads() ? loop.createWorker("matcher")::execute : null);
             case GATEWAY -> new GatewayNode(loop, clusterConfig, config);
-            case PUBLISHER -> new PublisherNode(loop, getDisk(), clusterConfig, config);
+            case PUBLISHER -> {
+                PublisherNode publisher = new PublisherNode(loop, getDisk(), clusterConfig, config);
+                publisher.startInterimBooks(PartitionState::readMatcher);
+                yield publisher;
+            }
             case FIX_GATEWAY -> throw new IllegalArgumentException("the tests of wex-fix simulate FIX gateways");
             case RELAY -> new RelayNode(loop, clusterConfig, config);
         };

@@ -1,5 +1,6 @@
 package com.wakefield.wex.replication.backup;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.protocol.Frame;
@@ -35,12 +36,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Copies a replica's newest snapshot, and the output log up to it. If that replica fails, another continues: the output
- * log is the same on all three.
+ * Copies a replica's newest snapshot, and for a backup the output log up to it. If that replica fails, another
+ * continues: the output log is the same on all three.
  */
-final class SnapshotDownload implements ConnectionHandler, Transfer {
+public final class SnapshotDownload implements ConnectionHandler, Transfer {
     private static final String TEMPORARY_FILE_NAME = "downloaded-snapshot.tmp";
 
     /** Requests in flight, so that a distant source is not limited to a chunk for each round trip. */
@@ -52,7 +54,9 @@ final class SnapshotDownload implements ConnectionHandler, Transfer {
     private final String setName;
     private final Disk disk;
     private final Worker worker;
-    private final AsyncLogWriter outputWriter;
+    private final long minPosition;
+    private final Runnable onComplete;
+    private final @Nullable AsyncLogWriter outputWriter;
     private final Connector connector;
     private final Timer progressTimer;
     private final BatchCompressor compressor = new BatchCompressor();
@@ -67,6 +71,24 @@ final class SnapshotDownload implements ConnectionHandler, Transfer {
     private boolean complete;
 
     SnapshotDownload(EventLoop loop, FollowerOptions options, String setName, Disk disk, LogSizes sizes) {
+        this(loop, options, setName, disk, new LogWriter(disk, LogKind.OUTPUT, sizes), 1, () -> {});
+    }
+
+    /** Copies only the snapshot, and only if it is at {@code minPosition} or later. */
+    public SnapshotDownload(EventLoop loop, FollowerOptions options, Disk disk, long minPosition, Runnable onComplete) {
+        this(loop, options, "the followed set", disk, null, minPosition, onComplete);
+    }
+
+    private SnapshotDownload(
+            EventLoop loop,
+            FollowerOptions options,
+            String setName,
+            Disk disk,
+            @Nullable LogWriter outputLog,
+            long minPosition,
+            Runnable onComplete) {
+        this.minPosition = minPosition;
+        this.onComplete = onComplete;
         this.setName = setName;
         this.disk = disk;
         this.worker = loop.createWorker("snapshot-download");
@@ -77,10 +99,17 @@ final class SnapshotDownload implements ConnectionHandler, Transfer {
         // The first replica is the most likely primary.
         Collections.reverse(endpoints);
         this.connector = new Connector(loop, endpoints, ConnectionOptions.INTERNAL, options.credentials(), this);
-        this.outputWriter = new AsyncLogWriter(
-                worker,
-                new LogWriter(disk, LogKind.OUTPUT, sizes),
-                enabled -> connector.getConnection().setReadEnabled(enabled));
+        this.outputWriter = outputLog == null
+                ? null
+                : new AsyncLogWriter(
+                        worker, outputLog, enabled -> connector.getConnection().setReadEnabled(enabled));
+    }
+
+    /** Stops the copy. Writes that have been queued still run. */
+    public void cancel() {
+        progressTimer.cancel();
+        connector.close();
+        worker.execute(() -> disk.delete(TEMPORARY_FILE_NAME));
     }
 
     @Override
@@ -132,7 +161,7 @@ final class SnapshotDownload implements ConnectionHandler, Transfer {
 
     private void onJournalInfo(Connection connection, JournalInfoDecoder info) {
         requestedPosition = info.snapshotPosition();
-        if (requestedPosition == 0) {
+        if (requestedPosition < minPosition) {
             finishDownload();
             return;
         }
@@ -190,7 +219,7 @@ final class SnapshotDownload implements ConnectionHandler, Transfer {
             connection.disconnect(DisconnectReason.CLOSED, "its snapshot is damaged or has been replaced");
         } else if (connection.isOpen()) {
             snapshotPosition = requestedPosition;
-            outputLimitPosition = header.get().outputPosition();
+            outputLimitPosition = outputWriter == null ? 0 : header.get().outputPosition();
             worker.execute(() -> disk.rename(TEMPORARY_FILE_NAME, SnapshotStore.getFileName(snapshotPosition)));
             requestOutput(connection);
         }
@@ -211,7 +240,7 @@ final class SnapshotDownload implements ConnectionHandler, Transfer {
     private void onOutputRecords(Frame frame) {
         SavedEntriesDecoder records = frame.decode(new SavedEntriesDecoder());
         int length = frame.getPayloadLength(records);
-        outputWriter.appendRecords(frame.getBuffer(), frame.getPayloadOffset(records), length);
+        requireNonNull(outputWriter).appendRecords(frame.getBuffer(), frame.getPayloadOffset(records), length);
         outputPosition += length;
         receivedBytes += length;
         progressTimer.schedule(PROGRESS_TIMEOUT_NS);
@@ -221,9 +250,16 @@ final class SnapshotDownload implements ConnectionHandler, Transfer {
     }
 
     private void finishDownload() {
-        progressTimer.cancel();
-        connector.close();
-        worker.execute(() -> disk.delete(TEMPORARY_FILE_NAME));
-        outputWriter.close(() -> complete = true);
+        cancel();
+        if (outputWriter == null) {
+            worker.execute(() -> {}, this::markComplete);
+        } else {
+            outputWriter.close(this::markComplete);
+        }
+    }
+
+    private void markComplete() {
+        complete = true;
+        onComplete.run();
     }
 }

@@ -3,13 +3,11 @@ package com.wakefield.wex.marketdata.itch;
 import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.transport.ChecksummedFiles;
 import com.wakefield.wex.transport.Disk;
-import com.wakefield.wex.transport.DiskFile;
 import com.wakefield.wex.transport.Worker;
 import java.io.DataInput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import java.util.Optional;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +83,7 @@ record EndedSession(Disk disk, ItchBlocks format, String name, ItchLog.Position 
         private boolean hasFailed;
 
         // Only the worker uses these.
-        private @Nullable DiskFile file;
+        private @Nullable ItchFile file;
         private @Nullable ItchFileReader fileReader;
 
         Cursor(Worker worker, long firstSequence) {
@@ -136,8 +134,7 @@ record EndedSession(Disk disk, ItchBlocks format, String name, ItchLog.Position 
         private ItchFileReader.Chunk loadChunk(ItchFileReader.Chunk previous) {
             long blockIndex = previous.nextBlockIndex();
             if (fileReader == null) {
-                file = disk.openReadOnly(ItchLog.FILE_NAME)
-                        .orElseThrow(() -> new UncheckedIOException(new NoSuchFileException(ItchLog.FILE_NAME)));
+                file = ItchFile.openReadOnly(disk);
                 fileReader = new ItchFileReader(file, format);
                 blockIndex = fileReader.findBlock(firstSequence, end.blockCount());
             }

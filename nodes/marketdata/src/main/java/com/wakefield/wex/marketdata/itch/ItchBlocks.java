@@ -5,8 +5,8 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
- * The format of a block of the {@link ItchLog}. Blocks have a fixed length, so a binary search over the file finds any
- * sequence number and no index is needed. Any thread may use an instance.
+ * The format of a block of the {@link ItchLog}. A binary search over the blocks finds any sequence number. Any thread
+ * may use an instance.
  *
  * <pre>
  * offset  size  field (big-endian)

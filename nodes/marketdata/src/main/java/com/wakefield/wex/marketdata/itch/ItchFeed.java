@@ -85,7 +85,7 @@ public final class ItchFeed implements AutoCloseable {
 
     /** Returns whether a publisher has already run on {@code disk} during this trading day. */
     public static boolean hasLog(Disk disk) {
-        return disk.exists(ItchLog.FILE_NAME);
+        return disk.exists(ItchFile.NAME);
     }
 
     /** Also serves the earlier sessions that have ended in {@code directories}. This blocks. */

@@ -2,7 +2,6 @@ package com.wakefield.wex.marketdata.itch;
 
 import static com.wakefield.wex.marketdata.itch.ItchBlocks.BLOCK_LENGTH;
 
-import com.wakefield.wex.transport.DiskFile;
 import com.wakefield.wex.transport.IoScheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,14 +14,15 @@ import java.nio.ByteBuffer;
 final class ItchFileReader {
     private static final int BLOCKS_PER_READ = IoScheduler.CHUNK_LENGTH / BLOCK_LENGTH;
 
-    private final DiskFile file;
+    private final ItchFile file;
     private final ItchBlocks format;
+    private final byte[] frames = ItchFile.allocateBuffer(BLOCKS_PER_READ);
     private final ByteBuffer buffer = ByteBuffer.allocate(BLOCKS_PER_READ * BLOCK_LENGTH);
 
     /** Consecutive packets, which are valid until the next read, and the position after them. */
     record Chunk(ByteBuffer packets, long nextBlockIndex, long nextSequence) {}
 
-    ItchFileReader(DiskFile file, ItchBlocks format) {
+    ItchFileReader(ItchFile file, ItchBlocks format) {
         this.file = file;
         this.format = format;
     }
@@ -69,9 +69,9 @@ final class ItchFileReader {
     }
 
     private void fillBuffer(long startIndex, int blockCount) {
-        int length = file.read(buffer.clear().limit(blockCount * BLOCK_LENGTH), startIndex * BLOCK_LENGTH);
-        if (length < blockCount * BLOCK_LENGTH) {
-            throw createException(startIndex + length / BLOCK_LENGTH, "is missing");
+        int readCount = file.readBlocks(startIndex, blockCount, frames, buffer.array());
+        if (readCount < blockCount) {
+            throw createException(startIndex + readCount, "is damaged or missing");
         }
     }
 
@@ -84,7 +84,7 @@ final class ItchFileReader {
     }
 
     static UncheckedIOException createException(long blockIndex, String problem) {
-        String message = "block " + blockIndex + " of " + ItchLog.FILE_NAME + " " + problem;
+        String message = "block " + blockIndex + " of " + ItchFile.NAME + " " + problem;
         return new UncheckedIOException(message, new IOException(message));
     }
 }

@@ -5,7 +5,6 @@ import static com.wakefield.wex.marketdata.itch.ItchBlocks.HEADER_LENGTH;
 import static java.util.Objects.requireNonNull;
 
 import com.wakefield.wex.transport.Disk;
-import com.wakefield.wex.transport.DiskFile;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
 import java.io.DataInput;
@@ -17,12 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The day's sequenced packets, as they go on the wire, in {@link ItchBlocks}. Recent blocks are in memory. One worker
- * writes the file and another reads it for the cursors that are further behind, so the event loop never waits for the
- * disk. A failed write or sync stops the publisher.
+ * compresses and writes the file and another reads it for the cursors that are further behind, so the event loop never
+ * waits for the disk. A failed write or sync stops the publisher.
  */
 final class ItchLog implements PacketSink, AutoCloseable {
-    static final String FILE_NAME = "itch.log";
-
     /** A third of a second at the peak rate. */
     private static final int MIN_CACHED_BLOCK_COUNT = 256;
 
@@ -30,7 +27,7 @@ final class ItchLog implements PacketSink, AutoCloseable {
     private static final int UNKNOWN = -1;
     private static final ByteBuffer NO_PACKETS = ByteBuffer.allocate(0);
 
-    private final DiskFile file;
+    private final ItchFile file;
     private final ItchBlocks format;
     private final Worker writeWorker;
     private final Worker readWorker;
@@ -72,10 +69,7 @@ final class ItchLog implements PacketSink, AutoCloseable {
             ItchBlocks format,
             Position start,
             ItchFeed.StorageListener listener) {
-        try (DiskFile unpacedFile = disk.open(FILE_NAME)) {
-            unpacedFile.truncate(start.blockCount() * BLOCK_LENGTH);
-        }
-        this.file = loop.getIoScheduler().createPacedDisk(disk).open(FILE_NAME);
+        this.file = ItchFile.openForAppend(disk, loop.getIoScheduler().createPacedDisk(disk), start.blockCount());
         this.format = format;
         this.writeWorker = loop.createWorker(nodeName + "-itch-write");
         this.readWorker = loop.createWorker(nodeName + "-itch-read");
@@ -93,7 +87,7 @@ final class ItchLog implements PacketSink, AutoCloseable {
      */
     static void requirePosition(Disk disk, ItchBlocks format, Position position) {
         if (position.blockCount() > 0) {
-            try (DiskFile file = disk.open(FILE_NAME)) {
+            try (ItchFile file = ItchFile.openReadOnly(disk)) {
                 ByteBuffer block = new ItchFileReader(file, format).readBlock(position.blockCount() - 1);
                 if (ItchBlocks.getChecksum(block) != position.checksum()) {
                     throw ItchFileReader.createException(
@@ -178,8 +172,8 @@ final class ItchLog implements PacketSink, AutoCloseable {
         ItchBlocks.sealBlock(openBlock, nextSequence);
         lastSealedChecksum = ItchBlocks.getChecksum(openBlock);
         ByteBuffer bytes = openBlock.slice(0, BLOCK_LENGTH);
-        long fileOffset = sealedBlockCount++ * BLOCK_LENGTH;
-        writeWorker.execute(() -> file.write(bytes, fileOffset), this::onBlockWritten);
+        sealedBlockCount++;
+        writeWorker.execute(() -> file.appendBlock(bytes), this::onBlockWritten);
         openBlock = startBlock();
         if (isBacklogged()) {
             listener.onBacklogChange(true);

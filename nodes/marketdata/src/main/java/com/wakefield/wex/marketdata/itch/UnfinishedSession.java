@@ -7,7 +7,6 @@ import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.transport.Disk;
-import com.wakefield.wex.transport.DiskFile;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -46,9 +45,6 @@ public final class UnfinishedSession {
 
     /** Discards the log after {@code start}, which must correspond to the state of {@code engine}. This blocks. */
     public Appender openAppender(MatchingEngine engine, ItchCheckpoint start) {
-        try (DiskFile file = disk.open(ItchLog.FILE_NAME)) {
-            file.truncate(start.getPosition().blockCount() * BLOCK_LENGTH);
-        }
         return new Appender(engine, start);
     }
 
@@ -64,7 +60,7 @@ public final class UnfinishedSession {
         private final MatchingEngine engine;
         private final DayAnnouncer announcer;
         private final SessionNames sessionNames;
-        private final DiskFile file;
+        private final ItchFile file;
         private ItchLog.Position writtenEnd;
         private long nextSequence;
 
@@ -75,7 +71,7 @@ public final class UnfinishedSession {
             this.sessionNames = start.copySessionNames();
             this.writtenEnd = start.getPosition();
             this.nextSequence = writtenEnd.nextSequence();
-            this.file = disk.open(ItchLog.FILE_NAME);
+            this.file = ItchFile.openForAppend(disk, disk, writtenEnd.blockCount());
             engine.setBookListener(new ItchBookListener(encoder, announcer));
             format.startBlock(block, nextSequence);
         }
@@ -117,7 +113,7 @@ public final class UnfinishedSession {
 
         private void writeBlock() {
             ItchBlocks.sealBlock(block, nextSequence);
-            file.write(block.slice(0, BLOCK_LENGTH), writtenEnd.blockCount() * BLOCK_LENGTH);
+            file.appendBlock(block);
             writtenEnd = new ItchLog.Position(writtenEnd.blockCount() + 1, nextSequence, ItchBlocks.getChecksum(block));
             format.startBlock(block, nextSequence);
         }

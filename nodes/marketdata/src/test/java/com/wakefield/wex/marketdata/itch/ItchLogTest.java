@@ -61,21 +61,69 @@ class ItchLogTest implements ItchFeed.StorageListener {
     @Test
     void shouldNotServeAnIntactBlockAtTheWrongIndex() {
         appendBlocks(300);
-        try (DiskFile file = disk.open(ItchLog.FILE_NAME)) {
-            ByteBuffer block = ByteBuffer.allocate(ItchBlocks.BLOCK_LENGTH);
-            file.read(block, 9L * ItchBlocks.BLOCK_LENGTH);
-            file.write(block.flip(), 5L * ItchBlocks.BLOCK_LENGTH);
+        List<byte[]> blocks = readStoredBlocks(300);
+        blocks.set(5, blocks.get(9));
+        try (ItchFile file = ItchFile.openForAppend(disk, disk, 0)) {
+            blocks.forEach(block -> file.appendBlock(ByteBuffer.wrap(block)));
+            file.sync();
         }
+        ItchLog reopened = new ItchLog(
+                process.getLoop(),
+                disk,
+                "reopened",
+                FORMAT,
+                new ItchLog.Position(blocks.size(), log.getNextSequence(), 0),
+                this);
 
         assertThatExceptionOfType(PacketCursor.UnavailableException.class)
-                .isThrownBy(() -> readPackets(log.openCursor(1), 1, 100));
+                .isThrownBy(() -> readPackets(reopened.openCursor(1), 1, 100));
         assertThat(failures).singleElement().asString().contains("block 5 of itch.log does not have sequence number");
+    }
+
+    @Test
+    void shouldServeTheUncompressedLogOfADayThatAnEarlierReleaseEnded() {
+        appendBlocks(20);
+        ItchLog.Position end = log.flush();
+        simulation.runFor(Duration.ofMillis(100));
+        SimulatedDisk earlierDisk = process.getHost().getDisk("earlier");
+        try (DiskFile file = earlierDisk.open(ItchFile.NAME)) {
+            readStoredBlocks(end.blockCount()).forEach(block -> file.write(ByteBuffer.wrap(block), file.getSize()));
+        }
+
+        PacketCursor cursor =
+                new EndedSession(earlierDisk, FORMAT, "270108P000", end).tryOpenCursor(log.getReadWorker(), 700);
+
+        assertThat(readPackets(cursor, 700, 100)).isEqualTo(end.nextSequence());
+        assertThat(disk.getUsedBytes()).isLessThan(earlierDisk.getUsedBytes() / 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {ItchFile.NAME, ItchFile.INDEX_NAME})
+    void shouldReadTheStoredBlockOrReportDamageWhicheverBitIsFlipped(String fileName) {
+        appendBlocks(4);
+        byte[] expectedBlock = readStoredBlocks(2).get(1);
+        int damageCount = 0;
+        try (DiskFile damagedFile = disk.open(fileName)) {
+            for (int bitIndex = 0; bitIndex < damagedFile.getSize() * Byte.SIZE; bitIndex++) {
+                disk.flipBit(fileName, bitIndex / Byte.SIZE, bitIndex % Byte.SIZE);
+                try (ItchFile file = ItchFile.openReadOnly(disk)) {
+                    assertThat(new ItchFileReader(file, FORMAT).readBlock(1))
+                            .isEqualByComparingTo(ByteBuffer.wrap(expectedBlock));
+                } catch (UncheckedIOException e) {
+                    damageCount++;
+                }
+                disk.flipBit(fileName, bitIndex / Byte.SIZE, bitIndex % Byte.SIZE);
+            }
+        }
+
+        assertThat(damageCount).isGreaterThan(100);
     }
 
     @Test
     void shouldRefuseToResumeTheFileOfAnotherClusterDayOrPartition() {
         appendBlocks(2);
         ItchLog.Position position = log.flush();
+        log.sync(() -> {});
         simulation.runFor(Duration.ofMillis(10));
         ItchLog.requirePosition(disk, FORMAT, position);
 
@@ -122,5 +170,19 @@ class ItchLogTest implements ItchFeed.StorageListener {
             simulation.runFor(Duration.ofMillis(2));
         }
         return sequence;
+    }
+
+    private List<byte[]> readStoredBlocks(long blockCount) {
+        log.sync(() -> {});
+        simulation.runFor(Duration.ofMillis(100));
+        List<byte[]> blocks = new ArrayList<>();
+        try (ItchFile file = ItchFile.openReadOnly(disk)) {
+            byte[] block = new byte[ItchBlocks.BLOCK_LENGTH];
+            while (blocks.size() < blockCount
+                    && file.readBlocks(blocks.size(), 1, ItchFile.allocateBuffer(1), block) == 1) {
+                blocks.add(block.clone());
+            }
+        }
+        return blocks;
     }
 }
