@@ -97,3 +97,14 @@ test=matching.TradeBreakTest#shouldMoveTheCollarBackToTheLastUnbrokenTrade \
 test=matching.TradeBreakTest#shouldIgnoreABreakThatPrecedesAnotherInItsLookupButNotInTheJournal \
   define_mutation apply-an-outdated-break TradeBreaker \
   'tradeBreak.breakCount() != state.brokenMatchIds.size()' 'false'
+
+# Price bands
+test=matching.PriceBandsTest#shouldNeitherTradeNorRestThroughABand \
+  define_mutation trade-through-a-band Protections \
+  'Math.min(bandKey, ' 'Math.min(PriceTrie.MAX_KEY, '
+test=matching.PriceBandsTest#shouldIgnoreOddLotsAndHoldAReferenceForThirtySeconds \
+  define_mutation move-the-bands-at-once PriceBands \
+  'MILLISECONDS.toNanos(rules.holdMs())' '0'
+test=matching.PriceBandsTest#shouldCancelInStepsWhatAMovedBandHasPassedAndTradeNothingMeanwhile \
+  define_mutation trade-while-a-band-cancels Matcher \
+  'reason == Reason.NONE && !isBusy' 'reason == Reason.NONE'

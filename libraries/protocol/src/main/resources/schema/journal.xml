@@ -65,6 +65,7 @@
     <field name="collarBasisPoints" id="3" type="uint16" description="0 for no collar."/>
     <field name="haltReason" id="4" type="OptionalUint8" sinceVersion="4"
       description="Unless it is 0, a symbol that is not listed yet starts halted; see HaltReason.java."/>
+    <field name="luldTier" id="5" type="OptionalUint8" sinceVersion="4" description="1 or 2, or 0 for no price bands."/>
   </sbe:message>
 
   <sbe:message name="SessionRulesInput" id="37" description="Sets a trading session's member and order limits.">
@@ -85,11 +86,18 @@
     <field name="timeNs" id="1" type="int64" description="From 0 in each journal. A lower value than before is ignored."/>
   </sbe:message>
 
-  <sbe:message name="AuctionStepInput" id="158" sinceVersion="4" description="Runs one step of the auctions that are due."/>
+  <sbe:message name="AuctionStepInput" id="158" sinceVersion="4" description="Runs one step of the due auctions, and of the cancels by price bands."/>
 
   <sbe:message name="AuctionRulesInput" id="159" sinceVersion="4" description="See AuctionRules.java.">
     <field name="collarBasisPoints" id="1" type="int32"/>
     <field name="extensionMs" id="2" type="int32"/>
+  </sbe:message>
+
+  <sbe:message name="VolatilityRulesInput" id="145" sinceVersion="4" description="See VolatilityRules.java.">
+    <field name="meanMs" id="1" type="int32"/>
+    <field name="holdMs" id="2" type="int32"/>
+    <field name="limitStateMs" id="3" type="int32"/>
+    <field name="pauseMs" id="4" type="int32"/>
   </sbe:message>
 
   <sbe:message name="HaltInput" id="39" description="Halts or resumes. No effect if the symbol is not listed.">

@@ -40,6 +40,7 @@
       <validValue name="MARKET_CLOSED">6</validValue>
       <validValue name="PRICE_COLLAR">7</validValue>
       <validValue name="OPERATOR_CANCEL">8</validValue>
+      <validValue name="PRICE_BAND">9</validValue>
       <validValue name="UNKNOWN_SYMBOL">10</validValue>
       <validValue name="INVALID_SIDE">11</validValue>
       <validValue name="INVALID_ORDER_TYPE">12</validValue>

@@ -53,6 +53,7 @@ export class BookPanel {
     const partition = cluster.topology?.symbols.findIndex((symbols) => symbols.includes(event.symbol)) ?? -1;
     return [
       createHeading(event, partition),
+      ...createRestrictionNotes(event),
       ...createAuctionNote(event),
       createLadder(event),
       createTradeTable(this.#tradeRows),
@@ -99,6 +100,15 @@ function createHeading(book, partition) {
     createElement("small", {}, `volume ${formatCount(book.volume)}${partition < 0 ? "" : ` · partition ${partition}`}`),
     createElement("span", { class: `badge ${status === "trading" ? "green" : "amber"}` }, status),
   );
+}
+
+/**
+ * @param {BookEvent} book
+ * @returns {Element[]}
+ */
+function createRestrictionNotes(book) {
+  const notes = book.upper_band === undefined ? [] : [`price bands ${book.lower_band} to ${book.upper_band}`];
+  return notes.map((note) => createElement("p", { class: "muted" }, note));
 }
 
 /**

@@ -76,6 +76,8 @@ interface BookEvent {
   timestamp_ns: string;
   status: string;
   halt_reason?: string;
+  lower_band?: string;
+  upper_band?: string;
   auction?: { type: string; indicative_price: string | null; paired_quantity: number; surplus: number };
   stale: boolean;
   bids: BookLevel[];

@@ -34,6 +34,7 @@ import picocli.CommandLine.Command;
             SymbolCommands.DelistSymbol.class,
             SymbolCommands.SetReferencePrice.class,
             SymbolCommands.SetCollar.class,
+            SymbolCommands.SetLuldTier.class,
             MemberCommands.AddMember.class,
             MemberCommands.DisableMember.class,
             MemberCommands.EnableMember.class,

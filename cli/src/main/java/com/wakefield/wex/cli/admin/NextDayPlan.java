@@ -59,7 +59,8 @@ record NextDayPlan(ClusterConfig config, Collection<PartitionStatus> statuses) {
                     getClosingPrice(listing, status),
                     new BigDecimal(eventCount / totalEventCount, WEIGHT_PRECISION).doubleValue(),
                     NodeConfig.NO_PARTITION,
-                    listing.collarBasisPoints()));
+                    listing.collarBasisPoints(),
+                    listing.luldTier()));
         }
         return Listings.assignPartitions(listings, partitionCount);
     }

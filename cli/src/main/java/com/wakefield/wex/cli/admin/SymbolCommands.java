@@ -44,6 +44,13 @@ final class SymbolCommands {
         @Option(names = "--collar", paramLabel = "PERCENT", defaultValue = "0", description = "Default: no collar.")
         private String collarText;
 
+        @Option(
+                names = "--luld-tier",
+                paramLabel = "TIER",
+                defaultValue = "0",
+                description = "1 or 2, for limit up-limit down. Default: no price bands.")
+        private String tierText;
+
         @Option(names = "--weight", paramLabel = "W", description = "The expected load (default: the mean weight).")
         private @Nullable String weightText;
 
@@ -92,14 +99,16 @@ final class SymbolCommands {
                                     .boxed()
                                     .min(comparingDouble(partition -> partitionWeights[partition])))
                             .orElseThrow(),
-                    SymbolsFile.parseCollarPercent(collarText));
+                    SymbolsFile.parseCollarPercent(collarText),
+                    SymbolsFile.parseLuldTier(tierText));
             for (Listing listing : config.listings()) {
                 if (listing.symbol().equals(added.symbol())) {
                     if (listing.referencePrice() != added.referencePrice()
-                            || listing.collarBasisPoints() != added.collarBasisPoints()) {
+                            || listing.collarBasisPoints() != added.collarBasisPoints()
+                            || listing.luldTier() != added.luldTier()) {
                         throw new IllegalArgumentException(
-                                "symbol " + symbol + " is already listed, with another reference price or collar;"
-                                        + " use set-reference-price or set-collar");
+                                "symbol " + symbol + " is already listed, with another reference price, collar or tier;"
+                                        + " use set-reference-price, set-collar or set-luld-tier");
                     }
                     return config.listings();
                 }
@@ -120,13 +129,24 @@ final class SymbolCommands {
         protected void runCommand(AdminClient client) {
             int basisPoints = SymbolsFile.parseCollarPercent(collarText);
             changeConfig(
-                    client,
-                    draft -> editListings(draft, config -> {
-                        Predicate<Listing> selected = scope.createFilter(config);
-                        return config.listings().stream()
-                                .map(listing -> selected.test(listing) ? listing.withCollar(basisPoints) : listing)
-                                .toList();
-                    }));
+                    client, draft -> editSelectedListings(draft, scope, listing -> listing.withCollar(basisPoints)));
+        }
+    }
+
+    @Command(
+            name = "set-luld-tier",
+            description = "Sets the limit up-limit down tier, which gives a symbol price bands.")
+    static final class SetLuldTier extends AdminSubcommand {
+        @Option(names = "--tier", required = true, paramLabel = "TIER", description = "1 or 2; 0 removes the bands.")
+        private String tierText;
+
+        @ArgGroup(multiplicity = "1")
+        private SymbolScope scope = new SymbolScope();
+
+        @Override
+        protected void runCommand(AdminClient client) {
+            int tier = SymbolsFile.parseLuldTier(tierText);
+            changeConfig(client, draft -> editSelectedListings(draft, scope, listing -> listing.withLuldTier(tier)));
         }
     }
 
@@ -230,6 +250,7 @@ final class SymbolCommands {
             printProgress(
                     "to undo it: wex admin list-symbol " + symbol + " " + Prices.format(status.lastOrReferencePrice())
                             + " --collar " + BigDecimal.valueOf(status.collarBasisPoints(), 2)
+                            + (status.luldTier() == 0 ? "" : " --luld-tier " + status.luldTier())
                             + (status.halted() ? ", and wex admin halt " + symbol : ""));
         }
     }
@@ -258,6 +279,15 @@ final class SymbolCommands {
         return config.listings().stream()
                 .map(listing -> listing.equals(oldListing) ? editor.apply(listing) : listing)
                 .toList();
+    }
+
+    private static void editSelectedListings(ClusterDirectory draft, SymbolScope scope, UnaryOperator<Listing> editor) {
+        editListings(draft, config -> {
+            Predicate<Listing> selected = scope.createFilter(config);
+            return config.listings().stream()
+                    .map(listing -> selected.test(listing) ? editor.apply(listing) : listing)
+                    .toList();
+        });
     }
 
     private static void editListings(ClusterDirectory draft, Function<ClusterConfig, List<Listing>> editor) {

@@ -137,6 +137,10 @@ public final class BookCommand implements Runnable, FeedListener {
         if (book.getHaltReason() != HaltReason.NONE) {
             output.println("halt reason " + EnumNames.format(book.getHaltReason()));
         }
+        if (book.getUpperBand() != 0) {
+            output.println(
+                    "price bands " + Prices.format(book.getLowerBand()) + " to " + Prices.format(book.getUpperBand()));
+        }
         Imbalance imbalance = book.getImbalance();
         if (imbalance.getType() != AuctionType.NONE) {
             output.printf(

@@ -35,6 +35,7 @@ import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.TimerInputDecoder;
 import com.wakefield.wex.protocol.codec.TradeBreakInputDecoder;
+import com.wakefield.wex.protocol.codec.VolatilityRulesInputDecoder;
 import com.wakefield.wex.protocol.history.History;
 import com.wakefield.wex.protocol.trade.TradeBreak;
 
@@ -42,15 +43,7 @@ import com.wakefield.wex.protocol.trade.TradeBreak;
 record ControlInputText(int session, long symbol, String text) {
     static ControlInputText describeInput(Frame input) {
         return switch (input.getType()) {
-            case LoginInputDecoder.TEMPLATE_ID -> {
-                LoginInputDecoder login = input.decode(new LoginInputDecoder());
-                int gracePeriodMs = login.cancelOnDisconnectMs();
-                String option =
-                        gracePeriodMs == CancelOnDisconnect.OFF ? "" : " cancel_on_disconnect_ms=" + gracePeriodMs;
-                option += login.highestSentOrderId() == 0 ? "" : " highest_sent_order_id=" + login.highestSentOrderId();
-                option += LoginFlags.keepsCancelOnDisconnect(login.loginFlags()) ? " keeps_cancel_on_disconnect" : "";
-                yield describeSessionInput("login", login.session(), " login_number=" + login.loginNumber() + option);
-            }
+            case LoginInputDecoder.TEMPLATE_ID -> describeLogin(input.decode(new LoginInputDecoder()));
             case MarkInputDecoder.TEMPLATE_ID -> {
                 MarkInputDecoder mark = input.decode(new MarkInputDecoder());
                 yield describeSessionInput(
@@ -84,7 +77,8 @@ record ControlInputText(int session, long symbol, String text) {
             }
             case SymbolRulesInputDecoder.TEMPLATE_ID -> {
                 SymbolRulesInputDecoder listing = input.decode(new SymbolRulesInputDecoder());
-                yield describeListing(listing.symbol(), listing.referencePrice(), listing.collarBasisPoints());
+                yield describeListing(
+                        listing.symbol(), listing.referencePrice(), listing.collarBasisPoints(), listing.luldTier());
             }
             case ReferencePriceInputDecoder.TEMPLATE_ID -> {
                 ReferencePriceInputDecoder price = input.decode(new ReferencePriceInputDecoder());
@@ -115,6 +109,14 @@ record ControlInputText(int session, long symbol, String text) {
         return symbol == Symbols.ALL ? "*" : Symbols.decode(symbol);
     }
 
+    private static ControlInputText describeLogin(LoginInputDecoder login) {
+        int gracePeriodMs = login.cancelOnDisconnectMs();
+        String option = gracePeriodMs == CancelOnDisconnect.OFF ? "" : " cancel_on_disconnect_ms=" + gracePeriodMs;
+        option += login.highestSentOrderId() == 0 ? "" : " highest_sent_order_id=" + login.highestSentOrderId();
+        option += LoginFlags.keepsCancelOnDisconnect(login.loginFlags()) ? " keeps_cancel_on_disconnect" : "";
+        return describeSessionInput("login", login.session(), " login_number=" + login.loginNumber() + option);
+    }
+
     private static ControlInputText describeOperatorCancel(OperatorCancelInputDecoder cancel) {
         String target = cancel.session() == 0
                 ? " member_id=" + cancel.memberId()
@@ -131,9 +133,14 @@ record ControlInputText(int session, long symbol, String text) {
         return new ControlInputText(0, symbol, name + " symbol=" + formatSymbol(symbol) + fields);
     }
 
-    private static ControlInputText describeListing(long symbol, int referencePrice, int collarBasisPoints) {
+    private static ControlInputText describeListing(
+            long symbol, int referencePrice, int collarBasisPoints, int luldTier) {
         String collar = collarBasisPoints == 0 ? "" : " collar_basis_points=" + collarBasisPoints;
-        return describeSymbolInput("list-symbol", symbol, " reference_price=" + Prices.format(referencePrice) + collar);
+        return describeSymbolInput(
+                "list-symbol",
+                symbol,
+                " reference_price=" + Prices.format(referencePrice) + collar
+                        + (luldTier == 0 ? "" : " luld_tier=" + luldTier));
     }
 
     private static String formatPartitionInput(Frame input) {
@@ -183,6 +190,11 @@ record ControlInputText(int session, long symbol, String text) {
                 AuctionRulesInputDecoder rules = input.decode(new AuctionRulesInputDecoder());
                 yield "auction-rules collar_basis_points=" + rules.collarBasisPoints() + " extension_ms="
                         + rules.extensionMs();
+            }
+            case VolatilityRulesInputDecoder.TEMPLATE_ID -> {
+                VolatilityRulesInputDecoder rules = input.decode(new VolatilityRulesInputDecoder());
+                yield "volatility-rules mean_ms=" + rules.meanMs() + " hold_ms=" + rules.holdMs() + " limit_state_ms="
+                        + rules.limitStateMs() + " pause_ms=" + rules.pauseMs();
             }
             default -> "unknown type=" + input.getType() + " length=" + input.getLength();
         };

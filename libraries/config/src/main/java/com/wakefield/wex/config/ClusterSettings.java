@@ -1,6 +1,7 @@
 package com.wakefield.wex.config;
 
 import com.wakefield.wex.protocol.auction.AuctionRules;
+import com.wakefield.wex.protocol.auction.VolatilityRules;
 import java.time.ZoneId;
 
 /**
@@ -20,6 +21,7 @@ import java.time.ZoneId;
  *     queues
  * @param auctionCollarPercent how far from its reference an auction may trade before it is extended
  * @param auctionExtensionSeconds how long an extended auction collects further orders
+ * @param luldMeanSeconds see {@link VolatilityRules}, also for the next three
  */
 public record ClusterSettings(
         boolean syncBeforeAck,
@@ -34,12 +36,17 @@ public record ClusterSettings(
         ZoneId timeZone,
         int transitAllowanceMs,
         int auctionCollarPercent,
-        int auctionExtensionSeconds) {
+        int auctionExtensionSeconds,
+        int luldMeanSeconds,
+        int luldHoldSeconds,
+        int luldLimitStateSeconds,
+        int luldPauseSeconds) {
     /** Leaves most of the second in which a feed must catch up to the subscriber's own delays. */
     private static final int MAX_FEED_INTERVAL_MS = 250;
 
     private static final int MAX_TRANSIT_ALLOWANCE_MS = 10_000;
     private static final int MAX_AUCTION_COLLAR_PERCENT = 100;
+    private static final int MAX_LULD_SECONDS = 3_600;
     private static final int MAX_AUCTION_EXTENSION_SECONDS = 3_600;
 
     public static final ClusterSettings DEFAULTS = new ClusterSettings(
@@ -55,11 +62,19 @@ public record ClusterSettings(
             ZoneId.of("America/New_York"),
             25,
             10,
-            10);
+            10,
+            300,
+            30,
+            15,
+            300);
 
     public ClusterSettings {
         requireInRange("auction_collar_percent", auctionCollarPercent, MAX_AUCTION_COLLAR_PERCENT);
         requireInRange("auction_extension_seconds", auctionExtensionSeconds, MAX_AUCTION_EXTENSION_SECONDS);
+        requireInRange("luld_mean_seconds", luldMeanSeconds, MAX_LULD_SECONDS);
+        requireInRange("luld_hold_seconds", luldHoldSeconds, MAX_LULD_SECONDS);
+        requireInRange("luld_limit_state_seconds", luldLimitStateSeconds, MAX_LULD_SECONDS);
+        requireInRange("luld_pause_seconds", luldPauseSeconds, MAX_LULD_SECONDS);
         requirePositive("snapshot_interval_bytes", snapshotIntervalBytes);
         requirePositive("max_open_orders_per_session", maxOpenOrdersPerSession);
         requirePositive("max_open_orders", maxOpenOrders);
@@ -79,6 +94,14 @@ public record ClusterSettings(
 
     public AuctionRules getAuctionRules() {
         return new AuctionRules(auctionCollarPercent * 100, auctionExtensionSeconds * 1_000);
+    }
+
+    public VolatilityRules getVolatilityRules() {
+        return new VolatilityRules(
+                luldMeanSeconds * 1_000,
+                luldHoldSeconds * 1_000,
+                luldLimitStateSeconds * 1_000,
+                luldPauseSeconds * 1_000);
     }
 
     private static void requireInRange(String key, int value, int maxValue) {

@@ -8,11 +8,13 @@ import com.wakefield.wex.protocol.Prices;
  * @param referencePrice in units of $0.0001, and not necessarily on a tick
  * @param weight the symbol's expected share of the load, relative to the other listings
  * @param collarBasisPoints how far through the last or reference price an order may be priced; 0 for no collar
+ * @param luldTier the limit up-limit down tier, 1 or 2; 0 for no price bands
  */
-public record Listing(String symbol, int referencePrice, double weight, int partition, int collarBasisPoints) {
-    /** Creates a listing without a collar. */
+public record Listing(
+        String symbol, int referencePrice, double weight, int partition, int collarBasisPoints, int luldTier) {
+    /** Creates a listing without a collar or bands. */
     public Listing(String symbol, int referencePrice, double weight, int partition) {
-        this(symbol, referencePrice, weight, partition, 0);
+        this(symbol, referencePrice, weight, partition, 0, 0);
     }
 
     /** Returns the highest price that an order may have and that is not above the reference price. */
@@ -21,18 +23,22 @@ public record Listing(String symbol, int referencePrice, double weight, int part
     }
 
     public Listing withSymbol(String newSymbol) {
-        return new Listing(newSymbol, referencePrice, weight, partition, collarBasisPoints);
+        return new Listing(newSymbol, referencePrice, weight, partition, collarBasisPoints, luldTier);
     }
 
     public Listing withReferencePrice(int price) {
-        return new Listing(symbol, price, weight, partition, collarBasisPoints);
+        return new Listing(symbol, price, weight, partition, collarBasisPoints, luldTier);
     }
 
     public Listing withCollar(int basisPoints) {
-        return new Listing(symbol, referencePrice, weight, partition, basisPoints);
+        return new Listing(symbol, referencePrice, weight, partition, basisPoints, luldTier);
+    }
+
+    public Listing withLuldTier(int tier) {
+        return new Listing(symbol, referencePrice, weight, partition, collarBasisPoints, tier);
     }
 
     public Listing withPartition(int newPartition) {
-        return new Listing(symbol, referencePrice, weight, newPartition, collarBasisPoints);
+        return new Listing(symbol, referencePrice, weight, newPartition, collarBasisPoints, luldTier);
     }
 }

@@ -12,8 +12,8 @@ import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
 
 /**
- * symbols.csv: {@code symbol,reference_price}, optionally {@code weight} and {@code collar_percent}, and in a cluster
- * also {@code partition}.
+ * symbols.csv: {@code symbol,reference_price}, optionally {@code weight}, {@code collar_percent} and {@code luld_tier},
+ * and in a cluster also {@code partition}.
  */
 public final class SymbolsFile {
     public static final String NAME = "symbols.csv";
@@ -45,15 +45,18 @@ public final class SymbolsFile {
     public static void write(Path file, List<Listing> listings) {
         boolean assigned = listings.stream().anyMatch(listing -> listing.partition() != NodeConfig.NO_PARTITION);
         boolean hasCollars = listings.stream().anyMatch(listing -> listing.collarBasisPoints() != 0);
+        boolean hasTiers = listings.stream().anyMatch(listing -> listing.luldTier() != 0);
         StringBuilder text = new StringBuilder("symbol,reference_price,weight")
                 .append(assigned ? ",partition" : "")
-                .append(hasCollars ? ",collar_percent\n" : "\n");
+                .append(hasCollars ? ",collar_percent" : "")
+                .append(hasTiers ? ",luld_tier\n" : "\n");
         for (Listing listing : listings) {
             String weight =
                     BigDecimal.valueOf(listing.weight()).stripTrailingZeros().toPlainString();
             text.append(CSVFormat.DEFAULT.format(listing.symbol(), Prices.format(listing.referencePrice()), weight))
                     .append(assigned ? "," + listing.partition() : "")
-                    .append(hasCollars ? "," + BigDecimal.valueOf(listing.collarBasisPoints(), 2) + "\n" : "\n");
+                    .append(hasCollars ? "," + BigDecimal.valueOf(listing.collarBasisPoints(), 2) : "")
+                    .append(hasTiers ? "," + listing.luldTier() + "\n" : "\n");
         }
         TextFiles.write(file, text);
     }
@@ -70,6 +73,13 @@ public final class SymbolsFile {
                     "'" + text + "' must be from 0 to 100 with at most two decimal places, such as 7.5");
         }
         return new BigDecimal(percent.group(1)).movePointRight(2).intValueExact();
+    }
+
+    public static int parseLuldTier(String text) {
+        if (!text.matches("[012]")) {
+            throw new IllegalArgumentException("tier '" + text + "' must be 1 or 2, or 0 for no price bands");
+        }
+        return Integer.parseInt(text);
     }
 
     /** Reads a cluster's file, which assigns every symbol to one of {@code partitionCount} partitions. */
@@ -89,11 +99,12 @@ public final class SymbolsFile {
     }
 
     private static List<Listing> readRows(Path file, CsvReader csv, IntSupplier partitionReader) {
-        csv.rejectMisspelledColumns(List.of("weight", "collar_percent"));
+        csv.rejectMisspelledColumns(List.of("weight", "collar_percent", "luld_tier"));
         int symbolColumn = csv.findColumn("symbol");
         int priceColumn = csv.findColumn("reference_price");
         int weightColumn = csv.findColumn("weight");
         int collarColumn = csv.findColumn("collar_percent");
+        int tierColumn = csv.findColumn("luld_tier");
         List<Listing> listings = new ArrayList<>();
         while (csv.nextRow()) {
             String symbol = csv.parseValue(symbolColumn, SymbolsFile::parseSymbol);
@@ -102,7 +113,8 @@ public final class SymbolsFile {
             double weight =
                     weightColumn == CsvReader.NO_COLUMN ? 1 : csv.parseValue(weightColumn, SymbolsFile::parseWeight);
             int collar = csv.isEmpty(collarColumn) ? 0 : csv.parseValue(collarColumn, SymbolsFile::parseCollarPercent);
-            listings.add(new Listing(symbol, price, weight, partitionReader.getAsInt(), collar));
+            int tier = csv.isEmpty(tierColumn) ? 0 : csv.parseValue(tierColumn, SymbolsFile::parseLuldTier);
+            listings.add(new Listing(symbol, price, weight, partitionReader.getAsInt(), collar, tier));
         }
         if (listings.stream().noneMatch(listing -> listing.weight() > 0)) {
             throw new InputException(file, "expected at least one symbol with a weight above 0");

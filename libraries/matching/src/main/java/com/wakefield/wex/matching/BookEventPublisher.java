@@ -91,6 +91,12 @@ public final class BookEventPublisher {
         }
     }
 
+    public void publishBands(OrderBook book) {
+        if (listener != null) {
+            listener.onBandsChanged(book);
+        }
+    }
+
     public void publishImbalance(OrderBook book, Imbalance imbalance) {
         if (listener != null && imbalance.getType() != AuctionType.NONE) {
             listener.onImbalance(book, imbalance);

@@ -40,6 +40,9 @@ public interface BookListener {
     /** For a trade of an auction, this names the whole auction, and {@link #onAuction} repeats any remaining shares. */
     default void onTradeBroken(OrderBook book, long matchId) {}
 
+    /** The price bands have changed, other than with the status. */
+    default void onBandsChanged(OrderBook book) {}
+
     /** Comes each second of the journaled time, for each symbol that collects orders or has on-close orders. */
     default void onImbalance(OrderBook book, Imbalance imbalance) {}
 

@@ -2,6 +2,7 @@ package com.wakefield.wex.matching;
 
 import com.wakefield.wex.matching.auction.AuctionRunner;
 import com.wakefield.wex.matching.trade.TradeBreaker;
+import com.wakefield.wex.matching.volatility.BandControl;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LoginFlags;
@@ -11,6 +12,7 @@ import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.auction.AuctionRules;
 import com.wakefield.wex.protocol.auction.HaltReason;
+import com.wakefield.wex.protocol.auction.VolatilityRules;
 import com.wakefield.wex.protocol.codec.AuctionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.AuctionStepInputDecoder;
 import com.wakefield.wex.protocol.codec.AuditInputDecoder;
@@ -36,6 +38,7 @@ import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.TimerInputDecoder;
 import com.wakefield.wex.protocol.codec.TradeBreakInputDecoder;
+import com.wakefield.wex.protocol.codec.VolatilityRulesInputDecoder;
 import com.wakefield.wex.protocol.trade.TradeBreak;
 import java.util.List;
 
@@ -47,6 +50,7 @@ final class MarketControl {
     private final ReportWriter reports;
     private final StatusControl statuses;
     private final TradeBreaker tradeBreaker;
+    private final BandControl bands;
     private final AuctionRunner auctions;
     private final TimerInputDecoder timerDecoder = new TimerInputDecoder();
     private final MarkInputDecoder markDecoder = new MarkInputDecoder();
@@ -63,7 +67,8 @@ final class MarketControl {
         this.operatorCanceler = operatorCanceler;
         this.reports = reports;
         statuses = new StatusControl(state, reports, bookEvents);
-        tradeBreaker = new TradeBreaker(state, reports, bookEvents);
+        bands = new BandControl(state, matcher, statuses, reports, bookEvents);
+        tradeBreaker = new TradeBreaker(state, bands, reports, bookEvents);
         auctions = new AuctionRunner(state, matcher, massCanceler, statuses, bookEvents);
     }
 
@@ -87,9 +92,16 @@ final class MarketControl {
             case MarketHoursInputDecoder.TEMPLATE_ID -> onMarketHours(input.decode(new MarketHoursInputDecoder()));
             case HaltInputDecoder.TEMPLATE_ID -> statuses.applyHalt(input.decode(new HaltInputDecoder()));
             case PreOpenInputDecoder.TEMPLATE_ID -> statuses.openMarket(true);
-            case AuctionStepInputDecoder.TEMPLATE_ID -> auctions.runStep();
-            case TimerInputDecoder.TEMPLATE_ID ->
+            case AuctionStepInputDecoder.TEMPLATE_ID -> {
+                auctions.runStep();
+                bands.runStep();
+            }
+            case TimerInputDecoder.TEMPLATE_ID -> {
                 auctions.advanceTime(input.decode(timerDecoder).timeNs());
+                bands.advanceTime();
+            }
+            case VolatilityRulesInputDecoder.TEMPLATE_ID ->
+                state.bandedBooks.rules = VolatilityRules.decode(input.decode(new VolatilityRulesInputDecoder()));
             case AuctionRulesInputDecoder.TEMPLATE_ID ->
                 state.auctions.rules = AuctionRules.decode(input.decode(new AuctionRulesInputDecoder()));
             case KillSwitchInputDecoder.TEMPLATE_ID -> onKillSwitch(input.decode(new KillSwitchInputDecoder()));
@@ -177,6 +189,7 @@ final class MarketControl {
         OrderBook book = state.findBook(input.symbol());
         if (book != null) {
             book.setReferencePrice(input.referencePrice());
+            bands.onReferencePriceChanged(book);
         }
     }
 
@@ -189,13 +202,14 @@ final class MarketControl {
     }
 
     private void onSymbolRules(SymbolRulesInputDecoder input) {
-        boolean startsHalted = input.haltReason() != 0 && state.findBook(input.symbol()) == null;
+        boolean isNewListing = state.findBook(input.symbol()) == null;
         OrderBook book = state.findOrAddBook(input.symbol(), input.referencePrice());
-        if (startsHalted) {
+        if (isNewListing && input.haltReason() != 0) {
             statuses.haltNewListing(book, HaltReason.fromCode(input.haltReason()));
         }
         book.collarBasisPoints = input.collarBasisPoints();
         state.updateRestrictions(book);
+        bands.setTier(book, Math.min(input.luldTier(), VolatilityRules.MAX_TIER), isNewListing);
     }
 
     private void onSessionRules(SessionRulesInputDecoder input) {

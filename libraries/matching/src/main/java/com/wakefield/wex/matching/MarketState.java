@@ -14,6 +14,7 @@ import com.wakefield.wex.matching.book.PriceTrie;
 import com.wakefield.wex.matching.book.RecordPool;
 import com.wakefield.wex.matching.sweep.SweepDebt;
 import com.wakefield.wex.matching.trade.CrossLog;
+import com.wakefield.wex.matching.volatility.BandedBooks;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.MarketStatus;
@@ -49,12 +50,16 @@ public final class MarketState implements AutoCloseable {
     public final OrderIndex orderIndex = new OrderIndex(memory, orders);
     public final List<OrderBook> books = new ArrayList<>();
     public final AuctionSchedule auctions = new AuctionSchedule();
+    public final BandedBooks bandedBooks = new BandedBooks(levels);
     public final LongHashSet blockedMemberIds = new LongHashSet();
     public final LongHashSet commandIds = new LongHashSet();
     public final LongArrayList brokenMatchIds = new LongArrayList();
     public final CrossLog crosses = new CrossLog();
 
-    /** The listing indexes of the books that have a collar or are not open. Orders in others skip those checks. */
+    /**
+     * The listing indexes of the books that have a collar or bands, or are not open. Orders in others skip those
+     * checks.
+     */
     final BitSet restrictedBooks = new BitSet();
 
     /** The sessions whose current login has cancel on disconnect. */
@@ -131,7 +136,10 @@ public final class MarketState implements AutoCloseable {
                 case OPEN, CLOSED -> HaltReason.NONE;
             };
         }
-        restrictedBooks.set(book.getListingIndex(), book.status != MarketStatus.OPEN || book.collarBasisPoints != 0);
+        bandedBooks.updateBook(book);
+        restrictedBooks.set(
+                book.getListingIndex(),
+                book.status != MarketStatus.OPEN || book.collarBasisPoints != 0 || book.bands != null);
     }
 
     /** Call this after a change of the rules of {@code session}, or of its member's kill switch. */

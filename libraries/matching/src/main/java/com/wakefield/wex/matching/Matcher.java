@@ -51,12 +51,17 @@ public final class Matcher {
             reports.reportRefused(session, request, ReportType.REJECTED, reason);
             return;
         }
-        if (collector.collectsEnter(request)) {
+        boolean isRestricted = state.restrictedBooks.get(request.listingIndex);
+        if (isRestricted && !admitToRestrictedBook(session, request, request.side, request.mayRest())) {
+            return;
+        }
+        if (request.timeInForce > Request.FOK || (isRestricted && collector.isCollecting(request.listingIndex))) {
             collectOrder(session, request, book);
             return;
         }
         long oppositeSide = Book.getOppositeSide(book, request.side);
-        int limitKey = protections.getLimitKey(request, oppositeSide);
+        int limitKey =
+                isRestricted ? protections.getLimitKey(request, oppositeSide) : request.getLimitKey(oppositeSide);
         boolean isCrossing = BookSide.getBestKey(oppositeSide) <= limitKey;
         if ((isCrossing || protections.needsLevelScan(request, oppositeSide))
                 && !prepareSweep(session, request, request.quantity, oppositeSide, request.flags, limitKey)) {
@@ -175,16 +180,21 @@ public final class Matcher {
             reports.reportRefused(session, request, ReportType.NOT_OPEN, Reason.NONE);
             return;
         }
-        Reason reason = protections.checkOrder(session, request, Order.getSide(order));
+        Reason reason = protections.checkSession(session, request);
         if (reason != Reason.NONE) {
             reports.reportRefused(session, request, ReportType.REJECTED, reason);
+            return;
+        }
+        boolean isRestricted = state.restrictedBooks.get(request.listingIndex);
+        if (isRestricted && !admitToRestrictedBook(session, request, Order.getSide(order), Order.isDisplayed(order))) {
             return;
         }
         long oppositeSide = Book.getOppositeSide(book, Order.getSide(order));
         int limitKey = BookSide.toKey(oppositeSide, request.price);
         int openQuantity = getUnfilledQuantity(order, request.quantity);
         int sweepQuantity = state.rules.checksWholeSweep() ? openQuantity : request.quantity;
-        boolean isCollected = collector.collectsReplace(order);
+        boolean isCollected =
+                !Order.isDisplayed(order) || (isRestricted && collector.isCollecting(request.listingIndex));
         if (BookSide.getBestKey(oppositeSide) <= limitKey
                 && !isCollected
                 && sweepQuantity > 0
@@ -225,7 +235,18 @@ public final class Matcher {
         if (state.isAtOpenOrderLimit(session) && request.mayRest()) {
             return Reason.OPEN_ORDER_LIMIT;
         }
-        return protections.checkOrder(session, request, request.side);
+        return protections.checkSession(session, request);
+    }
+
+    /** Returns false if it has refused the enter or replace. */
+    private boolean admitToRestrictedBook(Session session, Request request, short side, boolean mayRest) {
+        Reason reason = protections.checkSymbol(request, side, mayRest);
+        boolean isBusy = state.bandedBooks.findOrderThroughBand(state.books.get(request.listingIndex)) != NULL;
+        if (reason == Reason.NONE && !isBusy) {
+            return true;
+        }
+        reports.reportRefused(session, request, reason == Reason.NONE ? ReportType.BUSY : ReportType.REJECTED, reason);
+        return false;
     }
 
     /**
@@ -288,9 +309,12 @@ public final class Matcher {
                 ? protections.checkFillOrKill(session, request, oppositeSide, limitKey)
                 : Reason.NONE;
         if (reason == Reason.NONE) {
+            int ownKey = request.getLimitKey(oppositeSide);
+            // The trades move the collar.
+            Reason limitReason =
+                    limitKey < ownKey ? protections.getLimitReason(request, oppositeSide, limitKey) : Reason.NONE;
             matchOrder(session, book, order, request.price, limitKey);
-            boolean reachedCollar = BookSide.getBestKey(oppositeSide) <= request.getLimitKey(oppositeSide);
-            reason = reachedCollar ? Reason.PRICE_COLLAR : Reason.UNFILLED_REMAINDER;
+            reason = BookSide.getBestKey(oppositeSide) <= ownKey ? limitReason : Reason.UNFILLED_REMAINDER;
         }
         if (Order.getOpenQuantity(order) > 0) {
             cancelIncomingOrder(session, book, order, request.price, reason);

@@ -18,6 +18,7 @@ import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.auction.AuctionRules;
 import com.wakefield.wex.protocol.auction.Imbalance;
+import com.wakefield.wex.protocol.auction.VolatilityRules;
 import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.PackedOrdersInputDecoder;
@@ -125,8 +126,8 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
     /** Returns the inputs that the primary has to journal by itself, as bits of {@link PendingWork}. */
     public int getPendingWork() {
         return (hasUnfinishedMassCancel() ? PendingWork.MASS_CANCEL_STEP : 0)
-                | (state.auctions.needsStep() ? PendingWork.AUCTION_STEP : 0)
-                | (state.auctions.needsTimer() ? PendingWork.TIMER : 0);
+                | (state.auctions.needsStep() || state.bandedBooks.needsStep() ? PendingWork.AUCTION_STEP : 0)
+                | (state.auctions.needsTimer() || state.bandedBooks.needsTimer() ? PendingWork.TIMER : 0);
     }
 
     /** Returns whether an auction is due or running, or the close has yet to start expiring the orders. */
@@ -137,6 +138,10 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
     /** Returns the journaled monotonic time, which is 0 before the first {@code TimerInput}. */
     public long getMonotonicTimeNs() {
         return state.auctions.timeNs;
+    }
+
+    public VolatilityRules getVolatilityRules() {
+        return state.bandedBooks.rules;
     }
 
     public AuctionRules getAuctionRules() {

@@ -6,6 +6,7 @@ import com.wakefield.wex.matching.book.Book;
 import com.wakefield.wex.matching.book.Order;
 import com.wakefield.wex.matching.book.OrderQueue;
 import com.wakefield.wex.matching.book.PriceLevels;
+import com.wakefield.wex.matching.volatility.PriceBands;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.auction.HaltReason;
 import com.wakefield.wex.protocol.codec.Side;
@@ -14,6 +15,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A live, read-only view of one symbol. Read it on the engine's thread and between inputs: during a listener's call it
@@ -25,6 +27,9 @@ public final class OrderBook {
     public HaltReason statusReason = HaltReason.NONE;
     public HaltReason ownHaltReason = HaltReason.NONE;
     public int collarBasisPoints;
+
+    /** Null unless the symbol has a limit up-limit down tier. */
+    public @Nullable PriceBands bands;
 
     /** The symbol's own halt, which outlasts a halt or a close of the market. */
     public boolean isHalted;
@@ -141,6 +146,29 @@ public final class OrderBook {
         return collarBasisPoints;
     }
 
+    /** Returns 0 if the symbol has no price bands at any time. */
+    public int getLuldTier() {
+        return bands == null ? 0 : bands.getTier();
+    }
+
+    /** Like the lower band and their reference, this is 0 unless the symbol has a tier and trades continuously. */
+    public int getUpperBand() {
+        return bands == null ? 0 : bands.getUpperBand();
+    }
+
+    public int getLowerBand() {
+        return bands == null ? 0 : bands.getLowerBand();
+    }
+
+    public int getBandReference() {
+        return bands == null ? 0 : bands.getReference();
+    }
+
+    /** Returns the ordinal of the latest trade, broken or not. */
+    public long getHighestTradeNumber() {
+        return tradeCount;
+    }
+
     /** Returns the sequence number of the symbol's latest event, or 0. */
     public long getSymbolSequence() {
         return isDetached ? 0 : Book.getSymbolSequence(book);
@@ -202,6 +230,9 @@ public final class OrderBook {
         lastTradeQuantity = quantity;
         volume += quantity;
         tradeCount++;
+        if (bands != null) {
+            bands.addTrade(price, quantity);
+        }
     }
 
     public void removeTrade(TradeBreak tradeBreak, int quantity) {

@@ -15,14 +15,9 @@ final class OrderCollector {
         this.bookEvents = bookEvents;
     }
 
-    /** Returns whether a valid enter must not trade on arrival. */
-    boolean collectsEnter(Request request) {
-        return request.timeInForce > Request.FOK || state.auctions.collectingBooks.get(request.listingIndex);
-    }
-
-    /** Returns whether a replace of {@code order} must not trade on arrival. */
-    boolean collectsReplace(long order) {
-        return !Order.isDisplayed(order) || state.auctions.collectingBooks.get(Order.getListingIndex(order));
+    /** Such a book is also restricted. */
+    boolean isCollecting(int listingIndex) {
+        return state.auctions.collectingBooks.get(listingIndex);
     }
 
     Reason checkEnter(Session session, Request request) {

@@ -31,16 +31,28 @@ final class Protections {
         levelScanner = new LevelScanner(state);
     }
 
-    /** Checks an enter, or a replace of an order of {@code side}, in all that does not depend on the resting orders. */
-    Reason checkOrder(Session session, Request request, short side) {
+    /** Checks an enter or replace against the rules of its session. */
+    Reason checkSession(Session session, Request request) {
         if (session.rules == null && state.rules.requiresSessionRules()) {
             return Reason.SESSION_RULES_MISSING;
         }
-        Reason reason = session.isRestricted ? checkMember(session, request) : Reason.NONE;
-        if (reason == Reason.NONE && state.restrictedBooks.get(request.listingIndex)) {
-            reason = checkSymbol(request, side);
+        return session.isRestricted ? checkMember(session, request) : Reason.NONE;
+    }
+
+    /** Checks an enter or replace in a restricted book. {@code mayRest} means as a day limit order. */
+    Reason checkSymbol(Request request, short side, boolean mayRest) {
+        OrderBook book = getBook(request);
+        if (book.isDelisted) {
+            return Reason.UNKNOWN_SYMBOL;
         }
-        return reason;
+        if (book.status == MarketStatus.CLOSED || book.status == MarketStatus.HALTED) {
+            return book.status == MarketStatus.CLOSED ? Reason.MARKET_CLOSED : Reason.HALTED;
+        }
+        if (book.collarBasisPoints != 0 && isThrough(request.price, side, getCollarPrice(book, side))) {
+            return Reason.PRICE_COLLAR;
+        }
+        boolean isThroughBand = book.getUpperBand() != 0 && isThrough(request.price, side, getBand(book, side));
+        return mayRest && isThroughBand ? Reason.PRICE_BAND : Reason.NONE;
     }
 
     /** Returns whether {@link #checkPreview} can refuse an order with {@code flags}. */
@@ -57,11 +69,22 @@ final class Protections {
         return exceedsLimit(notional, getBookNotionalLimit(session)) ? Reason.NOTIONAL_LIMIT : Reason.NONE;
     }
 
-    /**
-     * Returns the highest key of {@code oppositeSide} at which an enter or replace may trade. A market order has price
-     * 0, and only a collar limits it.
-     */
+    /** Returns the highest key of {@code oppositeSide} at which an enter may trade in a restricted book. */
     int getLimitKey(Request request, long oppositeSide) {
+        OrderBook book = getBook(request);
+        int bandKey = book.getUpperBand() == 0
+                ? PriceTrie.MAX_KEY
+                : BookSide.toKey(oppositeSide, getBand(book, request.side));
+        return Math.min(bandKey, getKeyWithoutBands(request, oppositeSide));
+    }
+
+    /** Returns which protection has made {@code limitKey} lower than the enter's own limit. */
+    Reason getLimitReason(Request request, long oppositeSide, int limitKey) {
+        return limitKey < getKeyWithoutBands(request, oppositeSide) ? Reason.PRICE_BAND : Reason.PRICE_COLLAR;
+    }
+
+    /** A market order has price 0, and only a collar limits it. */
+    private int getKeyWithoutBands(Request request, long oppositeSide) {
         if (request.price != 0) {
             return BookSide.toKey(oppositeSide, request.price);
         }
@@ -107,7 +130,7 @@ final class Protections {
             return mayExceedSweepLimit ? Reason.SWEEP_LIMIT : Reason.UNFILLED_REMAINDER;
         }
         if (lastKey > limitKey) {
-            return Reason.PRICE_COLLAR;
+            return getLimitReason(request, oppositeSide, limitKey);
         }
         if (!mayExceedSweepLimit && session.resolveSelfTradeFlags(request.flags) == OrderFlags.NONE) {
             return Reason.NONE;
@@ -137,20 +160,12 @@ final class Protections {
         return exceedsLimit(price * request.quantity, rules.maxOrderNotional()) ? Reason.NOTIONAL_LIMIT : Reason.NONE;
     }
 
-    private Reason checkSymbol(Request request, short side) {
-        OrderBook book = getBook(request);
-        if (book.isDelisted) {
-            return Reason.UNKNOWN_SYMBOL;
-        }
-        if (book.status == MarketStatus.CLOSED || book.status == MarketStatus.HALTED) {
-            return book.status == MarketStatus.CLOSED ? Reason.MARKET_CLOSED : Reason.HALTED;
-        }
-        if (book.collarBasisPoints == 0) {
-            return Reason.NONE;
-        }
-        int collarPrice = getCollarPrice(book, side);
-        boolean isThroughCollar = side == Request.BUY ? request.price > collarPrice : request.price < collarPrice;
-        return isThroughCollar && request.price != 0 ? Reason.PRICE_COLLAR : Reason.NONE;
+    private static boolean isThrough(int price, short side, int limitPrice) {
+        return price != 0 && (side == Request.BUY ? price > limitPrice : price < limitPrice);
+    }
+
+    private static int getBand(OrderBook book, short side) {
+        return side == Request.BUY ? book.getUpperBand() : book.getLowerBand();
     }
 
     private OrderBook getBook(Request request) {

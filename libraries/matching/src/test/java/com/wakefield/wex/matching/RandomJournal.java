@@ -18,6 +18,7 @@ import com.wakefield.wex.protocol.attribute.ShortSale;
 import com.wakefield.wex.protocol.auction.AuctionInputs;
 import com.wakefield.wex.protocol.auction.AuctionRules;
 import com.wakefield.wex.protocol.auction.HaltReason;
+import com.wakefield.wex.protocol.auction.VolatilityRules;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.LinkProgressInputEncoder;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
@@ -71,6 +72,7 @@ final class RandomJournal {
     private final long orderIdStride;
     private final boolean hasProtections;
     private boolean hasAuctions;
+    private boolean hasBands;
     private long timerNs;
     private final Map<Integer, Integer> loginNumbers = new HashMap<>();
     private final List<Target> targets = new ArrayList<>();
@@ -122,8 +124,44 @@ final class RandomJournal {
         }
     }
 
+    /** Call this after {@link #enableAuctions}. */
+    void enableBands() {
+        hasBands = true;
+        for (long symbol = 1; symbol <= symbolCount; symbol++) {
+            inputs.send(ControlInputs.encodeSymbolRules(symbol, middlePrice, 0, HaltReason.NONE, drawTier()));
+        }
+    }
+
+    private int drawTier() {
+        return hasBands ? chooseValue(0, 1, 1, 2, 2) : 0;
+    }
+
+    private DirectBuffer drawBandInput() {
+        timerNs += chooseValue(1_000_000, 30_000_000);
+        return switch (random.nextInt(30)) {
+            case 0 ->
+                new VolatilityRules(
+                                chooseValue(50, 5_000), chooseValue(0, 100), chooseValue(20, 500), chooseValue(1, 100))
+                        .encodeInput();
+            case 1 -> ControlInputs.encodeReferencePrice(chooseSymbol(), choosePrice(Side.BUY));
+            case 2, 3, 4 ->
+                ControlInputs.encodeSymbolRules(
+                        chooseSymbol(), middlePrice, chooseValue(0, 0, 500), HaltReason.NONE, drawTier());
+            case 5, 6 -> ControlInputs.encodeMarketHours(true);
+            default -> AuctionInputs.encodeTimer(timerNs);
+        };
+    }
+
+    /** Prices near a band, and often exactly at it, cause limit states. */
+    private int chooseBandPrice() {
+        long price = middlePrice + (long) middlePrice * chooseValue(-20, -10, -5, -2, 0, 2, 5, 10, 20) / 100;
+        return Prices.roundDown((int) Math.min(Prices.MAX_PRICE, price));
+    }
+
     void writeInput() {
-        if (hasAuctions && occursOnceIn(10)) {
+        if (hasBands && occursOnceIn(8)) {
+            inputs.send(drawBandInput());
+        } else if (hasAuctions && occursOnceIn(10)) {
             inputs.send(drawAuctionInput());
         } else if (hasProtections && occursOnceIn(40)) {
             inputs.send(drawControlInput());
@@ -241,7 +279,8 @@ final class RandomJournal {
             case 8, 9 -> AuctionInputs.encodeHalt(symbol, HaltReason.fromCode(random.nextInt(4)));
             case 10, 11, 12, 13, 14, 15, 16, 17, 18, 19 ->
                 AuctionInputs.encodeResumption(symbol, chooseValue(0, 1, 1_000));
-            case 21, 22, 23 -> ControlInputs.encodeSymbolRules(chooseSymbol(), middlePrice, 0, HaltReason.NEW_ISSUE);
+            case 21, 22, 23 ->
+                ControlInputs.encodeSymbolRules(chooseSymbol(), middlePrice, 0, HaltReason.NEW_ISSUE, drawTier());
             case 20 -> AuctionInputs.encodeRules(new AuctionRules(chooseValue(1, 1_000, 10_000), chooseValue(1, 500)));
             default -> occursOnceIn(3) ? AuctionInputs.encodeTimer(timerNs) : AuctionInputs.encodeStep();
         };
@@ -341,6 +380,9 @@ final class RandomJournal {
     }
 
     private int choosePrice(Side side) {
+        if (hasBands && occursOnceIn(3)) {
+            return chooseBandPrice();
+        }
         long distance = random.nextInt(priceRange);
         boolean isBelowMiddle = (side == Side.BUY) != occursOnceIn(crossingInterval);
         int price = (int) Math.max(1, Math.min(Prices.MAX_PRICE, middlePrice + (isBelowMiddle ? -distance : distance)));

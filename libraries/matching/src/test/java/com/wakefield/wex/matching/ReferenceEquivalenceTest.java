@@ -78,6 +78,11 @@ class ReferenceEquivalenceTest {
         compareMarket(seed, journal -> {});
     }
 
+    @Property(tries = 300, seed = "20270114", shrinking = ShrinkingMode.OFF)
+    void shouldReportTheSameBytesAsTheReferenceWithPriceBands(@ForAll long seed) throws IOException {
+        compareMarket(seed, RandomJournal::enableBands);
+    }
+
     /** Some breaks are delayed, so that later trades, breaks and auctions precede them. */
     private static void compareMarket(long seed, Consumer<RandomJournal> enableFeatures) throws IOException {
         SplittableRandom random = new SplittableRandom(seed);
@@ -239,6 +244,8 @@ class ReferenceEquivalenceTest {
                 assertThat(restored.computeImbalance(book))
                         .hasToString(reference.computeImbalance(expected).toString());
                 assertThat(book.getSymbolSequence()).isEqualTo(expected.getSymbolSequence());
+                assertThat(book.getLowerBand()).isEqualTo(expected.getBand(Side.SELL));
+                assertThat(book.getUpperBand()).isEqualTo(expected.getBand(Side.BUY));
                 assertThat(book.getVolume()).isEqualTo(expected.getVolume());
                 assertThat(book.getTradeCount()).isEqualTo(expected.getTradeCount());
                 assertThat(book.getLastTradePrice()).isEqualTo(expected.getLastTradePrice());

@@ -26,18 +26,19 @@ public final class ControlInputs {
     private ControlInputs() {}
 
     public static DirectBuffer encodeSymbolRules(long symbol, int referencePrice, int collarBasisPoints) {
-        return encodeSymbolRules(symbol, referencePrice, collarBasisPoints, HaltReason.NONE);
+        return encodeSymbolRules(symbol, referencePrice, collarBasisPoints, HaltReason.NONE, 0);
     }
 
     /** A new symbol starts halted, unless {@code haltReason} is {@code NONE}. */
     public static DirectBuffer encodeSymbolRules(
-            long symbol, int referencePrice, int collarBasisPoints, HaltReason haltReason) {
+            long symbol, int referencePrice, int collarBasisPoints, HaltReason haltReason, int luldTier) {
         return encodeInput(
                 new SymbolRulesInputEncoder(),
                 input -> input.symbol(symbol)
                         .referencePrice(referencePrice)
                         .collarBasisPoints(collarBasisPoints)
-                        .haltReason((short) haltReason.getCode()));
+                        .haltReason((short) haltReason.getCode())
+                        .luldTier((short) luldTier));
     }
 
     public static DirectBuffer encodeReferencePrice(long symbol, int referencePrice) {

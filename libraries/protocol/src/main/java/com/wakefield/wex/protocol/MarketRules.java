@@ -12,6 +12,8 @@ public final class MarketRules {
 
     public static final int MAX_QUANTITY = 999_999_999;
 
+    public static final int STANDARD_ROUND_LOT = 100;
+
     /** Sessions are numbered from 1 to this value. */
     public static final int MAX_SESSION = 65_535;
 
@@ -65,6 +67,17 @@ public final class MarketRules {
                 - ID_RANGE_LEAD_DAYS;
         long elapsedUs = TimeUnit.NANOSECONDS.toMicros(timestampNs) - TimeUnit.DAYS.toMicros(originDay);
         return Math.floorMod(elapsedUs, ID_RANGE_PERIOD_US) * ID_ORDINALS_PER_US;
+    }
+
+    /** The tiers of Regulation NMS, which has applied them since November 2025. */
+    public static int computeRoundLot(int price) {
+        if (price > 10_000 * Prices.UNITS_PER_DOLLAR) {
+            return 1;
+        }
+        if (price > 1_000 * Prices.UNITS_PER_DOLLAR) {
+            return 10;
+        }
+        return price > 250 * Prices.UNITS_PER_DOLLAR ? 40 : STANDARD_ROUND_LOT;
     }
 
     /** Returns a partition's {@code ordinal}-th exchange order ID or match ID, which no other partition assigns. */

@@ -42,7 +42,11 @@ class MemberLimitsTest {
                     ClusterSettings.DEFAULTS.timeZone(),
                     ClusterSettings.DEFAULTS.transitAllowanceMs(),
                     ClusterSettings.DEFAULTS.auctionCollarPercent(),
-                    ClusterSettings.DEFAULTS.auctionExtensionSeconds()),
+                    ClusterSettings.DEFAULTS.auctionExtensionSeconds(),
+                    ClusterSettings.DEFAULTS.luldMeanSeconds(),
+                    ClusterSettings.DEFAULTS.luldHoldSeconds(),
+                    ClusterSettings.DEFAULTS.luldLimitStateSeconds(),
+                    ClusterSettings.DEFAULTS.luldPauseSeconds()),
             MAX_BUFFERED_BYTES);
 
     private final TestMember otherMember = exchange.logIn(2);

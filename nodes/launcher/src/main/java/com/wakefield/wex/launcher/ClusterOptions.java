@@ -213,7 +213,11 @@ public final class ClusterOptions {
             throw createConflictError("--symbols", file, "other symbols or reference prices");
         }
         Map<String, Integer> collars = existing.stream().collect(toMap(Listing::symbol, Listing::collarBasisPoints));
+        Map<String, Integer> tiers = existing.stream().collect(toMap(Listing::symbol, Listing::luldTier));
         for (Listing listing : requested) {
+            if (listing.luldTier() != 0 && listing.luldTier() != tiers.getOrDefault(listing.symbol(), 0)) {
+                throw createConflictError("--symbols", file, "another luld_tier for " + listing.symbol());
+            }
             if (listing.collarBasisPoints() != 0
                     && listing.collarBasisPoints() != collars.getOrDefault(listing.symbol(), 0)) {
                 throw createConflictError("--symbols", file, "another collar for " + listing.symbol());

@@ -206,6 +206,7 @@ final class PublisherBooks implements BookSource {
         scratchBook.setStatus(TradingStatus.of(book.getStatus()));
         scratchBook.setHaltReason(book.getStatusReason());
         scratchBook.getImbalance().copyFrom(engine.computeImbalance(book));
+        scratchBook.setBands(book.getLowerBand(), book.getUpperBand());
         scratchBook.setStale(!current);
         scratchBook.getBids().clear();
         scratchBook.getAsks().clear();

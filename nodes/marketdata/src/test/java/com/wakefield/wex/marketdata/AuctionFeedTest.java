@@ -9,6 +9,7 @@ import com.wakefield.wex.client.feed.TradingStatus;
 import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.PartitionRules;
+import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.auction.AuctionInputs;
 import com.wakefield.wex.protocol.auction.AuctionType;
 import com.wakefield.wex.protocol.auction.HaltReason;
@@ -20,6 +21,19 @@ import org.junit.jupiter.api.Test;
 class AuctionFeedTest {
     @AutoClose
     private final SimulatedFeed feed = new SimulatedFeed(1, new MockPartition(TestClusters.LISTINGS), 1);
+
+    @Test
+    void shouldShowThePriceBandsOnlyInContinuousTrading() {
+        VerifyingSubscriber subscriber = feed.subscribeToAll(0, 1, 0);
+        feed.partition.appendControlInput(ControlInputs.encodeReferencePrice(ACME, Prices.parse("10")));
+        feed.partition.appendControlInput(ControlInputs.encodeSymbolRules(ACME, 0, 0, HaltReason.NONE, 2));
+        feed.waitUntil(subscriber::isCurrent);
+        assertThat(subscriber.client.findBook(ACME).toString()).contains("bands 9.00-11.00");
+
+        feed.partition.appendControlInput(AuctionInputs.encodeHalt(ACME, HaltReason.NONE));
+        feed.waitUntil(subscriber::isCurrent);
+        assertThat(subscriber.client.findBook(ACME).getUpperBand()).isZero();
+    }
 
     @Test
     void shouldShowTheReasonAndTheImbalanceUntilTheReopening() {

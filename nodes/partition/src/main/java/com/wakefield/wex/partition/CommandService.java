@@ -330,7 +330,8 @@ final class CommandService {
                     book.getTradeCount(),
                     book.getReferencePrice(),
                     book.getLastOrReferencePrice(),
-                    book.getCollarBasisPoints()));
+                    book.getCollarBasisPoints(),
+                    book.getLuldTier()));
         }
         List<MarketOperations.SessionStatus> sessions = new ArrayList<>();
         for (int session : engine.getSessionsWithRules()) {

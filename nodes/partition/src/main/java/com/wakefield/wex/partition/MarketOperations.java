@@ -149,7 +149,8 @@ public final class MarketOperations {
             long tradeCount,
             int referencePrice,
             int lastOrReferencePrice,
-            int collarBasisPoints) {}
+            int collarBasisPoints,
+            int luldTier) {}
 
     /** The journaled rules of a trading session. */
     public record SessionStatus(int session, SessionRules rules) {}

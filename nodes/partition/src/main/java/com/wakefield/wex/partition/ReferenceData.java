@@ -179,6 +179,12 @@ public record ReferenceData(ClusterConfig config, int partition, Map<Integer, Se
                     book.status() == MarketStatus.HALTED ? Constraint.NONE : Constraint.CLOSED_MARKET,
                     List.of(priceInput)));
         }
+        if (listing.luldTier() != book.luldTier()) {
+            differences.add(new Difference(
+                    describeValues("luld_tier", listing, book.luldTier(), listing.luldTier()),
+                    Constraint.NONE,
+                    List.of(encodeSymbolRules(listing))));
+        }
         if (listing.collarBasisPoints() != book.collarBasisPoints()) {
             String collar = formatPercent(book.collarBasisPoints());
             differences.add(new Difference(
@@ -260,6 +266,10 @@ public record ReferenceData(ClusterConfig config, int partition, Map<Integer, Se
 
     private static DirectBuffer encodeSymbolRules(Listing listing, HaltReason haltReason) {
         return ControlInputs.encodeSymbolRules(
-                Symbols.encode(listing.symbol()), listing.referencePrice(), listing.collarBasisPoints(), haltReason);
+                Symbols.encode(listing.symbol()),
+                listing.referencePrice(),
+                listing.collarBasisPoints(),
+                haltReason,
+                listing.luldTier());
     }
 }

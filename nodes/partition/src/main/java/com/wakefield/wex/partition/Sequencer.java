@@ -102,6 +102,9 @@ final class Sequencer {
         if (!settings.getAuctionRules().equals(engine.getAuctionRules())) {
             appendOwnInput(AuctionInputs.encodeRules(settings.getAuctionRules()));
         }
+        if (!settings.getVolatilityRules().equals(engine.getVolatilityRules())) {
+            appendOwnInput(settings.getVolatilityRules().encodeInput());
+        }
     }
 
     /** Call this after journaling the symbols and sessions that the journal lacks, so that their numbers move too. */

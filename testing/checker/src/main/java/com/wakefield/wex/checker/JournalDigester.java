@@ -20,8 +20,10 @@ import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.PreOpenInputDecoder;
 import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
+import com.wakefield.wex.protocol.codec.ReferencePriceInputDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
+import com.wakefield.wex.protocol.codec.TimerInputDecoder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -29,6 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
@@ -155,9 +158,14 @@ final class JournalDigester {
                 || input.getType() == DelistInputDecoder.TEMPLATE_ID
                 || input.getType() == PreOpenInputDecoder.TEMPLATE_ID
                 || input.getType() == AuctionStepInputDecoder.TEMPLATE_ID
+                || input.getType() == TimerInputDecoder.TEMPLATE_ID
                 || input.getType() == RecoveryInputDecoder.TEMPLATE_ID) {
-            // A change of status is an event without a report.
+            // A change of the status or of the bands is an event without a report.
             changedFeeds.addAll(feeds.values());
+        } else if (input.getType() == SymbolRulesInputDecoder.TEMPLATE_ID) {
+            addChangedFeed(input.decode(new SymbolRulesInputDecoder()).symbol());
+        } else if (input.getType() == ReferencePriceInputDecoder.TEMPLATE_ID) {
+            addChangedFeed(input.decode(new ReferencePriceInputDecoder()).symbol());
         }
         for (FeedVerifier feed : changedFeeds) {
             feed.onInputEnd(timestampNs);
@@ -169,6 +177,10 @@ final class JournalDigester {
         } else if (input.getType() == SymbolRulesInputDecoder.TEMPLATE_ID) {
             addFeedVerifier(input.decode(new SymbolRulesInputDecoder()).symbol());
         }
+    }
+
+    private void addChangedFeed(long symbol) {
+        Optional.ofNullable(feeds.get(symbol)).ifPresent(changedFeeds::add);
     }
 
     private void addFeedVerifier(long symbol) {

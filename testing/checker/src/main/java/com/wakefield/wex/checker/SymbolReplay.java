@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SymbolReplay {
     private static final Set<Reason> PROTECTION_REASONS =
-            Set.of(Reason.SELF_TRADE, Reason.PRICE_COLLAR, Reason.SWEEP_LIMIT);
+            Set.of(Reason.SELF_TRADE, Reason.PRICE_COLLAR, Reason.PRICE_BAND, Reason.SWEEP_LIMIT);
 
     private final ReferenceBook book;
     private final FeedVerifier feeds;

@@ -3,10 +3,15 @@ package com.wakefield.wex.simulator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.admin.ManagedNode;
+import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.MarketCommand;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.partition.MarketOperations;
+import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.auction.HaltReason;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.TimeInForce;
 import com.wakefield.wex.simulator.auction.PartitionOperator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +23,7 @@ final class AuctionDay {
     /** The time that {@link #collectLargeAuction} takes, with the replies. */
     static final long COLLECTION_NS = MILLISECONDS.toNanos(30);
 
+    private static final int LARGE_BID_QUANTITY = 10_000;
     private static final int LARGE_AUCTION_ORDER_COUNT = 60;
     private static final long ORDER_INTERVAL_NS = COLLECTION_NS / LARGE_AUCTION_ORDER_COUNT / 2;
 
@@ -38,6 +44,15 @@ final class AuctionDay {
         exchange.getTraders().forEach(trader -> trader.getGenerator().enableAuctionOrders());
     }
 
+    /** Gives every second symbol price bands. */
+    static List<Listing> addBands(List<Listing> listings) {
+        List<Listing> edited = new ArrayList<>(listings);
+        for (int index = 1; index < listings.size(); index += 2) {
+            edited.set(index, listings.get(index).withLuldTier(1).withReferencePrice(RequestGenerator.MID_PRICE));
+        }
+        return edited;
+    }
+
     void sendRandomCommand() {
         if (random.nextInt(4) == 0) {
             breakRandomTrade();
@@ -46,7 +61,7 @@ final class AuctionDay {
         String target = random.nextInt(4) == 0
                 ? ""
                 : Choices.pick(random, cluster.getListings()).symbol();
-        MarketCommand halt = MarketCommand.forHalt(target, HaltReason.fromCode(random.nextInt(4)));
+        MarketCommand halt = MarketCommand.forHalt(target, HaltReason.fromCode(random.nextInt(3)));
         MarketCommand resumption = MarketCommand.forResumption(target, random.nextInt(300));
         sendCommands(
                 switch (random.nextInt(12)) {
@@ -59,7 +74,21 @@ final class AuctionDay {
                 });
     }
 
-    private void breakRandomTrade() {
+    /** Bids at or just below the upper band of the second symbol, which then pauses or moves its bands. */
+    void bidAtUpperBand() {
+        Listing listing =
+                cluster.getListings().get(Math.min(1, cluster.getListings().size() - 1));
+        long symbol = Symbols.encode(listing.symbol());
+        int band = cluster.getMonitor(listing.partition()).getExpectedResults().getUpperBand(symbol);
+        if (band != 0) {
+            Member trader = Choices.pick(random, exchange.getTraders());
+            int price = band - (random.nextInt(4) == 0 ? Prices.UNITS_PER_CENT : 0);
+            trader.send(trader.getGenerator()
+                    .createLimitOrder(symbol, Side.BUY, LARGE_BID_QUANTITY, price, TimeInForce.DAY));
+        }
+    }
+
+    void breakRandomTrade() {
         int partition = random.nextInt(cluster.getMonitors().size());
         cluster.getMonitor(partition)
                 .getExpectedResults()

@@ -6,7 +6,9 @@ import com.wakefield.wex.checker.reference.ReferenceExchange;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.protocol.auction.HaltReason;
 import com.wakefield.wex.protocol.codec.Liquidity;
+import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
@@ -32,13 +34,18 @@ final class ExpectedResults {
     private long auctionVolume;
     private long lastEpoch;
     private boolean wasInAuction;
+    private boolean wasPaused;
 
     void applyEntry(LogRecord entry) {
         entry.forEachInput(input, exchange);
         if (entry.getEpoch() != lastEpoch && wasInAuction) {
             RunLog.count("auction: continued after a failover");
         }
+        if (entry.getEpoch() != lastEpoch && wasPaused) {
+            RunLog.count("market: failover in a pause");
+        }
         lastEpoch = entry.getEpoch();
+        wasPaused = exchange.getBooks().stream().anyMatch(ExpectedResults::isPaused);
         wasInAuction = exchange.getBooks().stream().anyMatch(ReferenceBook::isInAuction);
     }
 
@@ -49,6 +56,11 @@ final class ExpectedResults {
     long getSymbolSequence(long symbol) {
         ReferenceBook book = exchange.findBook(symbol);
         return book == null ? 0 : book.getSymbolSequence();
+    }
+
+    int getUpperBand(long symbol) {
+        ReferenceBook book = exchange.findBook(symbol);
+        return book == null ? 0 : book.getBand(Side.BUY);
     }
 
     RandomBreaks getTrades() {
@@ -84,6 +96,10 @@ final class ExpectedResults {
         checkBusyIsFinal(key);
     }
 
+    private static boolean isPaused(ReferenceBook book) {
+        return book.getStatus() == MarketStatus.REOPENING && book.getHaltReason() == HaltReason.VOLATILITY;
+    }
+
     private void onExpectedReport(ReportDecoder report) {
         lastReportSequencesBySession.put(report.session(), report.reportSequence());
         trades.onReport(report);
@@ -95,6 +111,9 @@ final class ExpectedResults {
         if (report.liquidity() == Liquidity.AUCTION && report.side() == Side.BUY) {
             auctionVolume += (long) sign * report.quantity();
             RunLog.count("auction: trade");
+        }
+        if (report.reason() == Reason.PRICE_BAND) {
+            RunLog.count("market: order stopped at a band");
         }
         if (exchange.findDeferredCancel() != null) {
             RunLog.count("auction: deferred cancel");

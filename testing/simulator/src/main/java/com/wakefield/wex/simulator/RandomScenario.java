@@ -53,7 +53,8 @@ final class RandomScenario {
         log.capture(simulation, () -> {
             RunLog.trace("simulator", parameters);
             try (simulation) {
-                EarlierDays earlierDays = new EarlierDays(new SimulatedCluster(simulation, parameters));
+                EarlierDays earlierDays = new EarlierDays(new SimulatedCluster(
+                        simulation, parameters, listings -> hasAuctions ? AuctionDay.addBands(listings) : listings));
                 int dayCount = Choices.pick(simulation.getRandom(), List.of(0, 0, 0, 1, 1, 2, 3));
                 new RandomScenario(simulation, earlierDays.runDays(dayCount)).runPhases(hasAuctions);
                 earlierDays.verifyPastJournals();
@@ -65,13 +66,19 @@ final class RandomScenario {
     }
 
     private void runPhases(boolean hasAuctions) {
+        long minDurationMs = 500;
         AuctionDay auctionDay = hasAuctions ? new AuctionDay(exchange) : null;
-        if (auctionDay != null) {
+        if (auctionDay != null && random.nextInt(3) == 0) {
+            // Without halts, the durations of limit up-limit down can elapse.
+            minDurationMs = 2_500;
+            repeatRandomly(MILLISECONDS.toNanos(50), auctionDay::bidAtUpperBand);
+            repeatRandomly(MILLISECONDS.toNanos(1_000), auctionDay::breakRandomTrade);
+        } else if (auctionDay != null) {
             repeatRandomly(
                     simulation.drawLogUniform(MILLISECONDS.toNanos(30), MILLISECONDS.toNanos(500)),
                     () -> runAuctionEvent(auctionDay));
         }
-        runLoadAndFaults();
+        runLoadAndFaults(minDurationMs);
         RunLog.trace("simulator", "load and faults have ended");
         exchange.waitUntilRecovered();
         injector.restartCorruptedNodes();
@@ -94,8 +101,8 @@ final class RandomScenario {
         exchange.waitUntilRecovered();
     }
 
-    private void runLoadAndFaults() {
-        long durationNs = simulation.drawLogUniform(MILLISECONDS.toNanos(500), MILLISECONDS.toNanos(5_000));
+    private void runLoadAndFaults(long minDurationMs) {
+        long durationNs = simulation.drawLogUniform(MILLISECONDS.toNanos(minDurationMs), MILLISECONDS.toNanos(5_000));
         repeatRandomly(durationNs / simulation.drawLogUniform(50, 1_000), this::sendRequests);
         // Small clusters are cheap to simulate, so they get the densest faults.
         long maxFaultCount = 1_200 / exchange.getCluster().getNodes().size();

@@ -42,6 +42,10 @@ record RunParameters(
                         ClusterSettings.DEFAULTS.timeZone(),
                         Choices.pick(random, List.of(0, 3, 25, 25)),
                         ClusterSettings.DEFAULTS.auctionCollarPercent(),
+                        1,
+                        2,
+                        1,
+                        1,
                         1),
                 new LogSizes(
                         Choices.pick(random, List.of(4096, 16_384, 65_536)),

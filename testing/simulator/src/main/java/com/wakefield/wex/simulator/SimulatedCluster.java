@@ -17,6 +17,7 @@ import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.Endpoint;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** The nodes of a simulated exchange, each on a host named after it, with a monitor for each partition. */
@@ -33,10 +34,15 @@ final class SimulatedCluster {
     private ClusterDay day = new ClusterDay(1, 1, TRADING_DAY);
 
     SimulatedCluster(Simulation simulation, RunParameters parameters) {
+        this(simulation, parameters, UnaryOperator.identity());
+    }
+
+    SimulatedCluster(Simulation simulation, RunParameters parameters, UnaryOperator<List<Listing>> listingEditor) {
         int partitionCount = parameters.nodeCounts().partitions();
         this.simulation = simulation;
         this.parameters = parameters;
-        this.listings = Listings.assignPartitions(Listings.generate(parameters.symbolCount()), partitionCount);
+        this.listings = Listings.assignPartitions(
+                listingEditor.apply(Listings.generate(parameters.symbolCount())), partitionCount);
         // Without FIX sessions, every client reads exactly one stream per partition.
         this.accounts = Accounts.generate(parameters.sessionCount(), simulation.getRandom()).stream()
                 .filter(account -> account.protocol() != AccessProtocol.FIX)

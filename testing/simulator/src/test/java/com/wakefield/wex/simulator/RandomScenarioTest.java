@@ -44,7 +44,9 @@ class RandomScenarioTest {
                         "auction: trade",
                         "auction: deferred cancel",
                         "auction: continued after a failover",
-                        "market: broken fill");
+                        "market: broken fill",
+                        "market: order stopped at a band",
+                        "market: failover in a pause");
     }
 
     @ParameterizedTest

@@ -72,7 +72,11 @@ abstract class ScriptedScenario {
                 ClusterSettings.DEFAULTS.timeZone(),
                 0,
                 ClusterSettings.DEFAULTS.auctionCollarPercent(),
-                ClusterSettings.DEFAULTS.auctionExtensionSeconds());
+                ClusterSettings.DEFAULTS.auctionExtensionSeconds(),
+                ClusterSettings.DEFAULTS.luldMeanSeconds(),
+                ClusterSettings.DEFAULTS.luldHoldSeconds(),
+                ClusterSettings.DEFAULTS.luldLimitStateSeconds(),
+                ClusterSettings.DEFAULTS.luldPauseSeconds());
         LogSizes logSizes = new LogSizes(16_384, RunParameters.MIN_CACHE_LENGTH);
         return new RunParameters(counts, settings, logSizes, 1, 2, 65_536, List.of(), false);
     }

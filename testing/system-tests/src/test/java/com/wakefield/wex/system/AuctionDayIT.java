@@ -34,7 +34,8 @@ class AuctionDayIT extends SystemTestBase {
 
     @Test
     void shouldRunEveryAuctionOfADayForQuickFixAndAnItchReader() throws IOException, ConfigError {
-        createCluster("--publishers 1 --relays 1 --fix-shards 1 --sessions 6 --set reserved_orders=100000");
+        createCluster("--publishers 1 --relays 1 --fix-shards 1 --sessions 6 --set reserved_orders=100000"
+                + " --set luld_limit_state_seconds=1 --set luld_pause_seconds=2");
         runWex("admin add-member --dir D " + MEMBER + " --accounts fix");
         runWex("admin pre-open --dir D");
         WexProcess load =
@@ -64,6 +65,7 @@ class AuctionDayIT extends SystemTestBase {
 
             reopenAfterAHalt();
             listNewIssue();
+            pauseAtABand(itch, itchEndpoint);
             long brokenMatchId = breakTrade(buyer);
 
             sendBuy(buyer, "close", 30, TimeInForce.AT_THE_CLOSE);
@@ -117,6 +119,18 @@ class AuctionDayIT extends SystemTestBase {
         enterOrder("buy 10 NEWCO 21.50");
         enterOrder("sell 10 NEWCO 21");
         reopenAtOnce("NEWCO");
+    }
+
+    /** The reopening has no trade, so the new bands are around the old upper band. */
+    private void pauseAtABand(ItchReader itch, Endpoint itchEndpoint) {
+        runWex("admin list-symbol --dir D VOLCO 10 --luld-tier 2");
+        runWex("admin set-luld-tier --dir D --tier 1 VOLCO");
+        assertThat(runWex("book VOLCO --dir D")).contains("price bands 9.50 to 10.50");
+        startWex("order enter --dir D --session 6 buy 100 VOLCO 10.51").expectFailure("price-band");
+        enterOrder("buy 100 VOLCO 10.50");
+        waitForItchEvent(itch, itchEndpoint, "VOLCO", "bands 99800-110300");
+        assertThat(itch.listAuctionEvents("VOLCO"))
+                .containsSubsequence("bands 90000-110000", "bands 95000-105000", "state P LUDP", "state T");
     }
 
     private long breakTrade(QuickFixMember buyer) {

@@ -123,7 +123,7 @@ final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable 
         return brokenMatchNumbers;
     }
 
-    /** Returns the trading actions, imbalances and cross trades of {@code symbol}. */
+    /** Returns the trading actions, bands, imbalances and cross trades of {@code symbol}. */
     List<String> listAuctionEvents(String symbol) {
         return auctionEvents.stream()
                 .filter(event -> event.startsWith(symbol + " "))
@@ -222,6 +222,9 @@ final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable 
             auctionEvents.add("%s state %c %s"
                     .formatted(decodeText(action.stock), action.tradingState, decodeText(action.reason))
                     .strip());
+        } else if (message instanceof ITCH50.LULDAuctionCollar bands) {
+            auctionEvents.add("%s bands %d-%d"
+                    .formatted(decodeText(bands.stock), bands.lowerAuctionCollarPrice, bands.upperAuctionCollarPrice));
         } else if (message instanceof ITCH50.NOII imbalance) {
             auctionEvents.add("%s imbalance %c %d@%d %c%d"
                     .formatted(

@@ -20,6 +20,7 @@ public final class Book implements BookView {
     private static final int REASON_SHIFT = 3;
     private static final int AUCTION_SHIFT = 8;
     private static final int AUCTION_MASK = 0b11;
+    private static final int BANDS_BIT = 1 << 10;
 
     private final long symbol;
     private final BookSide bids;
@@ -31,6 +32,8 @@ public final class Book implements BookView {
     private long tradeCount;
     private int lastTradePrice;
     private int lastTradeQuantity;
+    private int lowerBand;
+    private int upperBand;
     private TradingStatus status = TradingStatus.CLOSED;
     private HaltReason haltReason = HaltReason.NONE;
     private boolean stale;
@@ -112,18 +115,38 @@ public final class Book implements BookView {
         return imbalance;
     }
 
-    /** Returns the status, the halt's reason and the auction's type as on the wire. */
+    /** Returns the lowest price that limit up-limit down now allows, or 0 if there are no bands. */
+    public int getLowerBand() {
+        return lowerBand;
+    }
+
+    public int getUpperBand() {
+        return upperBand;
+    }
+
+    public void setBands(int lowerBand, int upperBand) {
+        this.lowerBand = lowerBand;
+        this.upperBand = upperBand;
+    }
+
+    static boolean hasBands(long statusWord) {
+        return (statusWord & BANDS_BIT) != 0;
+    }
+
+    /** Returns the status, the halt's reason, the auction's type and whether there are bands, as on the wire. */
     public int getStatusWord() {
         return status.getCode()
                 | (haltReason.getCode() << REASON_SHIFT)
-                | (imbalance.getType().getCode() << AUCTION_SHIFT);
+                | (imbalance.getType().getCode() << AUCTION_SHIFT)
+                | (upperBand == 0 ? 0 : BANDS_BIT);
     }
 
-    /** Reverses {@link #getStatusWord}, and clears the imbalance's other values. */
+    /** Reverses {@link #getStatusWord}, and clears the imbalance's other values and the bands. */
     public void setStatusWord(long word) {
         status = TradingStatus.fromCode(word & ((1 << REASON_SHIFT) - 1));
         haltReason = HaltReason.fromCode((word & ((1 << AUCTION_SHIFT) - 1)) >>> REASON_SHIFT);
         imbalance.set(AuctionType.fromCode((word >>> AUCTION_SHIFT) & AUCTION_MASK), 0, 0, 0);
+        setBands(0, 0);
     }
 
     public void setHaltReason(HaltReason haltReason) {
@@ -209,6 +232,7 @@ public final class Book implements BookView {
         status = source.status;
         haltReason = source.haltReason;
         imbalance.copyFrom(source.imbalance);
+        setBands(source.lowerBand, source.upperBand);
         stale = source.isStale();
         return this;
     }
@@ -218,6 +242,7 @@ public final class Book implements BookView {
         return Symbols.decode(symbol) + " sequence " + sequence + " " + status + " bids " + bids + " asks " + asks
                 + " last " + lastTradeQuantity + "@" + Prices.format(lastTradePrice) + " volume " + volume
                 + " trades " + tradeCount + (haltReason == HaltReason.NONE ? "" : " " + haltReason)
+                + (upperBand == 0 ? "" : " bands " + Prices.format(lowerBand) + "-" + Prices.format(upperBand))
                 + (imbalance.getType() == AuctionType.NONE ? "" : " " + imbalance);
     }
 }

@@ -9,7 +9,7 @@ import org.agrona.DirectBuffer;
  * is proportional to the length of its images.
  */
 public final class BookCodec {
-    /** Version 2 added {@link TradingStatus#HALTED}, and version 3 auctions and the reasons of halts. */
+    /** Version 2 added {@link TradingStatus#HALTED}, and version 3 auctions, price bands and the reasons of halts. */
     public static final byte FORMAT_VERSION = 3;
 
     /** An upper bound on the length of an encoded book. */
@@ -50,6 +50,10 @@ public final class BookCodec {
         cursor.write(book.getLastTradePrice());
         cursor.write(book.getLastTradeQuantity());
         encodeImbalance(book.getImbalance());
+        if (book.getUpperBand() != 0) {
+            cursor.write(book.getLowerBand());
+            cursor.write(book.getUpperBand());
+        }
         encodeSide(book.getBids(), BID_DIRECTION);
         encodeSide(book.getAsks(), ASK_DIRECTION);
         cursor.write(computeChecksum(book));
@@ -68,9 +72,13 @@ public final class BookCodec {
         long sequence = cursor.read();
         long reserved = cursor.read();
         decoded.setLastEvent(sequence, cursor.read());
-        decoded.setStatusWord(cursor.read());
+        long statusWord = cursor.read();
+        decoded.setStatusWord(statusWord);
         decoded.setTrades(cursor.read(), cursor.read(), (int) cursor.read(), (int) cursor.read());
         decodeImbalance(decoded.getImbalance());
+        if (Book.hasBands(statusWord)) {
+            decoded.setBands((int) cursor.read(), (int) cursor.read());
+        }
         boolean valid = sequence >= book.getSequence()
                 && reserved == RESERVED
                 && decodeSide(decoded.getBids(), book.getBids().getCapacity(), BID_DIRECTION)
@@ -143,6 +151,9 @@ public final class BookCodec {
         if (imbalance.getType() != AuctionType.NONE) {
             hash = mixValue(mixValue(hash, imbalance.getPrice()), imbalance.getPairedQuantity());
             hash = mixValue(mixValue(hash, Math.max(0, imbalance.getSurplus())), Math.max(0, -imbalance.getSurplus()));
+        }
+        if (book.getUpperBand() != 0) {
+            hash = mixValue(mixValue(hash, book.getLowerBand()), book.getUpperBand());
         }
         return mixSide(mixSide(hash, book.getBids()), book.getAsks()) >>> Integer.SIZE;
     }

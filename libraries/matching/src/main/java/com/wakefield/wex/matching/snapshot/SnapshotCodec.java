@@ -31,7 +31,8 @@ public final class SnapshotCodec {
                 new Entry(5, new RecoverySection(state)),
                 new Entry(5, new AuctionsSection(state)),
                 new Entry(5, new MemberNamesSection(state)),
-                new Entry(5, new TradeBreaksSection(state)));
+                new Entry(5, new TradeBreaksSection(state)),
+                new Entry(5, new VolatilitySection(state)));
     }
 
     public void write(DataOutput output) throws IOException {

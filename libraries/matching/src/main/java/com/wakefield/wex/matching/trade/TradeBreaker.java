@@ -7,6 +7,7 @@ import com.wakefield.wex.matching.ReportWriter;
 import com.wakefield.wex.matching.book.Book;
 import com.wakefield.wex.matching.book.Order;
 import com.wakefield.wex.matching.book.RecordPool;
+import com.wakefield.wex.matching.volatility.BandControl;
 import com.wakefield.wex.protocol.codec.Liquidity;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.trade.TradeBreak;
@@ -15,11 +16,13 @@ import java.util.List;
 /** Applies an operator's break of a trade. It has no effect while the symbol's auction runs, or if it is outdated. */
 public final class TradeBreaker {
     private final MarketState state;
+    private final BandControl bands;
     private final ReportWriter reports;
     private final BookEventPublisher bookEvents;
 
-    public TradeBreaker(MarketState state, ReportWriter reports, BookEventPublisher bookEvents) {
+    public TradeBreaker(MarketState state, BandControl bands, ReportWriter reports, BookEventPublisher bookEvents) {
         this.state = state;
+        this.bands = bands;
         this.reports = reports;
         this.bookEvents = bookEvents;
     }
@@ -43,6 +46,7 @@ public final class TradeBreaker {
         } else {
             bookEvents.publishBreak(book, trade.matchId());
         }
+        bands.onTradeBroken(book, tradeBreak.tradeNumber(), trade.price(), trade.quantity());
     }
 
     private void reportBreak(OrderBook book, ReportDecoder fill) {

@@ -19,9 +19,10 @@ import java.util.BitSet;
  *       5  last trade quantity, above its price
  *       6  paired quantity of the next auction
  *       7  its surplus
- *  8 + 4n  bid level n: order count, above the price; 0 if there is no such level
- *  9 + 4n  bid level n: quantity
- * 10 + 4n  ask level n, in two words like the bid
+ *       8  upper price band, above the lower
+ *  9 + 4n  bid level n: order count, above the price; 0 if there is no such level
+ * 10 + 4n  bid level n: quantity
+ * 11 + 4n  ask level n, in two words like the bid
  * </pre>
  */
 public final class BookRecords {
@@ -33,8 +34,9 @@ public final class BookRecords {
     private static final int LAST_TRADE_WORD = 5;
     private static final int PAIRED_WORD = 6;
     private static final int SURPLUS_WORD = 7;
-    private static final int BIDS_WORD = 8;
-    private static final int ASKS_WORD = 10;
+    private static final int BANDS_WORD = 8;
+    private static final int BIDS_WORD = 9;
+    private static final int ASKS_WORD = 11;
     private static final int WORDS_PER_LEVEL = 4;
     private static final int WORDS_PER_CACHE_LINE = 8;
     private static final long STALE_BIT = 1;
@@ -113,6 +115,7 @@ public final class BookRecords {
                 | updateWord(topicIndex, STATE_WORD, encodeState(book))
                 | updateWord(topicIndex, PAIRED_WORD, book.getImbalance().getPairedQuantity())
                 | updateWord(topicIndex, SURPLUS_WORD, book.getImbalance().getSurplus())
+                | updateWord(topicIndex, BANDS_WORD, packInts(book.getUpperBand(), book.getLowerBand()))
                 | updateWord(topicIndex, VOLUME_WORD, book.getVolume())
                 | updateWord(topicIndex, TRADE_COUNT_WORD, book.getTradeCount())
                 | updateWord(
@@ -145,6 +148,8 @@ public final class BookRecords {
                         (int) (state >>> Integer.SIZE),
                         getWord(topicIndex, PAIRED_WORD),
                         getWord(topicIndex, SURPLUS_WORD));
+        long bands = getWord(topicIndex, BANDS_WORD);
+        target.setBands((int) bands, (int) (bands >>> Integer.SIZE));
         target.setStale((state & STALE_BIT) != 0);
         target.setTrades(getWord(topicIndex, VOLUME_WORD), getWord(topicIndex, TRADE_COUNT_WORD), (int) lastTrade, (int)
                 (lastTrade >>> Integer.SIZE));

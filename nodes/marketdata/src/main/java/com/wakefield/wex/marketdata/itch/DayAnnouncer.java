@@ -4,9 +4,11 @@ import com.wakefield.wex.marketdata.itch.DayState.Phase;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.matching.OrderBook;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.ReservedCommandIds;
 import com.wakefield.wex.protocol.UtcOffsets;
+import com.wakefield.wex.protocol.auction.HaltReason;
 import com.wakefield.wex.protocol.codec.AuditInputDecoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
 import com.wakefield.wex.protocol.codec.PreOpenInputDecoder;
@@ -21,10 +23,8 @@ final class DayAnnouncer {
 
     private static final char HALTED = 'H';
     private static final char QUOTATION_ONLY = 'Q';
+    private static final char PAUSED = 'P';
     private static final char UNANNOUNCED = '-';
-
-    private static final int STANDARD_ROUND_LOT = 100;
-    private static final int PRICE_UNITS_PER_DOLLAR = 10_000;
 
     private final MatchingEngine engine;
     private final ItchEncoder encoder;
@@ -81,7 +81,7 @@ final class DayAnnouncer {
         while (announcedBookCount < engine.getBooks().size()) {
             OrderBook book = engine.getBooks().get(announcedBookCount++);
             if (state.hasRoundLots()) {
-                roundLots.append((char) computeRoundLot(book.getReferencePrice()));
+                roundLots.append((char) MarketRules.computeRoundLot(book.getReferencePrice()));
             }
             encoder.writeDirectory(book, getRoundLot(book));
             onStatusChanged(book);
@@ -109,6 +109,7 @@ final class DayAnnouncer {
             int index = book.getListingIndex();
             if (index < tradingStates.length() && tradingStates.charAt(index) != UNANNOUNCED) {
                 target.writeTradingAction(book, tradingStates.charAt(index));
+                target.writeBands(book);
             }
         }
     }
@@ -165,25 +166,16 @@ final class DayAnnouncer {
         while (tradingStates.length() <= book.getListingIndex()) {
             tradingStates.append(UNANNOUNCED);
         }
-        char unhaltedState = book.getStatus().isCollecting() ? QUOTATION_ONLY : TRADING;
+        char collectingState = book.getStatusReason() == HaltReason.VOLATILITY ? PAUSED : QUOTATION_ONLY;
+        char unhaltedState = book.getStatus().isCollecting() ? collectingState : TRADING;
         char tradingState = isHalted(book) ? HALTED : unhaltedState;
         tradingStates.setCharAt(book.getListingIndex(), tradingState);
         encoder.writeTradingAction(book, tradingState);
+        encoder.writeBands(book);
     }
 
     private int getRoundLot(OrderBook book) {
-        return state.hasRoundLots() ? roundLots.charAt(book.getListingIndex()) : STANDARD_ROUND_LOT;
-    }
-
-    /** The tiers of Regulation NMS, which has applied them since November 2025. */
-    static int computeRoundLot(int price) {
-        if (price > 10_000 * PRICE_UNITS_PER_DOLLAR) {
-            return 1;
-        }
-        if (price > 1_000 * PRICE_UNITS_PER_DOLLAR) {
-            return 10;
-        }
-        return price > 250 * PRICE_UNITS_PER_DOLLAR ? 40 : STANDARD_ROUND_LOT;
+        return state.hasRoundLots() ? roundLots.charAt(book.getListingIndex()) : MarketRules.STANDARD_ROUND_LOT;
     }
 
     private boolean isHalted(OrderBook book) {

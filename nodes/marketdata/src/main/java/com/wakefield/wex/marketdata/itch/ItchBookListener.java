@@ -44,6 +44,11 @@ class ItchBookListener implements BookListener {
     }
 
     @Override
+    public void onBandsChanged(OrderBook book) {
+        encoder.writeBandChange(book);
+    }
+
+    @Override
     public void onImbalance(OrderBook book, Imbalance imbalance) {
         encoder.writeImbalance(book, imbalance);
     }

@@ -27,6 +27,7 @@ final class ItchEncoder {
     private static final int EXECUTED_WITH_PRICE_LENGTH = 36;
     private static final int CROSS_TRADE_LENGTH = 40;
     private static final int BROKEN_TRADE_LENGTH = 19;
+    private static final int BANDS_LENGTH = 35;
     private static final int IMBALANCE_LENGTH = 50;
     private static final int REASON_LENGTH = 4;
     private static final int CANCEL_LENGTH = 23;
@@ -49,12 +50,11 @@ final class ItchEncoder {
         this.sink = sink;
     }
 
-    /**
-     * Returns a bound on the packets of the day's system events, and of a directory and a trading action per symbol.
-     */
+    /** Returns a bound on the packets of the day's system events, and of the messages that describe each symbol. */
     static int getMaxSummaryLength(int symbolCount) {
         return SYSTEM_EVENT_CODE_COUNT * (SoupPackets.HEADER_LENGTH + SYSTEM_EVENT_LENGTH)
-                + symbolCount * (2 * SoupPackets.HEADER_LENGTH + DIRECTORY_LENGTH + TRADING_ACTION_LENGTH);
+                + symbolCount
+                        * (3 * SoupPackets.HEADER_LENGTH + DIRECTORY_LENGTH + TRADING_ACTION_LENGTH + BANDS_LENGTH);
     }
 
     /** Sets the timestamp of the following messages. */
@@ -92,6 +92,22 @@ final class ItchEncoder {
         String text = tradingState + " " + code + " ".repeat(REASON_LENGTH - code.length());
         putSymbol(startMessage('H', TRADING_ACTION_LENGTH, getLocate(book.getListingIndex())), book.getListingIndex())
                 .put(text.getBytes(US_ASCII));
+    }
+
+    /** ITCH has no message for price bands, so they are sent as a LULD auction collar, if the symbol has any. */
+    void writeBands(OrderBook book) {
+        if (book.getUpperBand() != 0) {
+            writeBandChange(book);
+        }
+    }
+
+    /** Like {@link #writeBands}, but bands that have ended are sent as zeros. */
+    void writeBandChange(OrderBook book) {
+        putSymbol(startMessage('J', BANDS_LENGTH, getLocate(book.getListingIndex())), book.getListingIndex())
+                .putInt(book.getBandReference())
+                .putInt(book.getUpperBand())
+                .putInt(book.getLowerBand())
+                .putInt(0); // extension count
     }
 
     void writeAdd(int listingIndex, long exchangeOrderId, Side side, int price, int quantity) {

@@ -77,6 +77,10 @@ public final class FeedJson {
             if (book.getHaltReason() != HaltReason.NONE) {
                 json.writeStringField("halt_reason", book.getHaltReason().name().toLowerCase(Locale.ROOT));
             }
+            if (book.getUpperBand() != 0) {
+                json.writeStringField("lower_band", Prices.format(book.getLowerBand()));
+                json.writeStringField("upper_band", Prices.format(book.getUpperBand()));
+            }
             if (book.getImbalance().getType() != AuctionType.NONE) {
                 writeImbalance(json, book.getImbalance());
             }

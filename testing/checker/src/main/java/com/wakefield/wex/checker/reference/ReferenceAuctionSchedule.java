@@ -56,6 +56,10 @@ final class ReferenceAuctionSchedule {
         this.reporter = reporter;
     }
 
+    long getTimeNs() {
+        return timeNs;
+    }
+
     boolean needsStep() {
         return reporter.auctionBook != null || isClosing || findDueBook().isPresent();
     }

@@ -3,6 +3,7 @@ package com.wakefield.wex.checker.reference;
 import com.wakefield.wex.checker.history.BookDigest;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.OrderFlags;
+import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.SessionRules;
@@ -39,6 +40,7 @@ public final class ReferenceBook {
     int collarBasisPoints;
 
     final ReferenceTrades trades = new ReferenceTrades();
+    final ReferenceVolatility volatility = new ReferenceVolatility(this);
 
     private final long symbol;
     private final Reporter reporter;
@@ -70,6 +72,25 @@ public final class ReferenceBook {
 
     public long getSymbolSequence() {
         return symbolSequence;
+    }
+
+    /** Returns the highest price that the bands allow a buy, or the lowest that they allow a sell, or 0. */
+    public int getBand(Side side) {
+        return volatility.getBand(side);
+    }
+
+    /** Returns the best displayed price, or 0. */
+    int getBestPrice(Side side) {
+        return getLevelsByPrice(side).isEmpty() ? 0 : getLevelsByPrice(side).firstKey();
+    }
+
+    Stream<ReferenceOrder> listBestOrders(Side side) {
+        return Stream.ofNullable(getFirstOrder(getLevelsByPrice(side).firstEntry()));
+    }
+
+    /** Counts an event that has no report. */
+    void recordEvent() {
+        symbolSequence++;
     }
 
     void recordRecovery(int recoveryNumber) {
@@ -165,11 +186,13 @@ public final class ReferenceBook {
             return;
         }
         IntPredicate acceptsPrice = getAcceptedPrices(order);
+        Reason stopReason = getStopReason(order);
         Reason cancelReason = timeInForce == TimeInForce.FOK ? findKillReason(order, acceptsPrice) : Reason.NONE;
         if (cancelReason == Reason.NONE) {
             matchOrder(order, acceptsPrice);
-            boolean reachedCollar = price == 0 && !getOppositeLevels(order).isEmpty();
-            cancelReason = reachedCollar ? Reason.PRICE_COLLAR : Reason.UNFILLED_REMAINDER;
+            NavigableMap<Integer, ReferenceLevel> levels = getOppositeLevels(order);
+            boolean isStopped = !levels.isEmpty() && order.acceptsPrice(levels.firstKey());
+            cancelReason = isStopped ? stopReason : Reason.UNFILLED_REMAINDER;
         }
         if (order.openQuantity == 0) {
             return;
@@ -243,6 +266,7 @@ public final class ReferenceBook {
             haltReason = newReason;
             symbolSequence++;
         }
+        volatility.onStatus();
     }
 
     /** Returns the prices that the collar now allows an order of {@code side}. */
@@ -315,7 +339,17 @@ public final class ReferenceBook {
     }
 
     private IntPredicate getAcceptedPrices(ReferenceOrder incoming) {
-        return incoming.price == 0 ? getCollar(incoming.side) : incoming::acceptsPrice;
+        IntPredicate ownPrices = incoming.price == 0 ? getCollar(incoming.side) : incoming::acceptsPrice;
+        return ownPrices.and(price -> volatility.allowsPrice(incoming.side, price));
+    }
+
+    /** Returns the protection that stops {@code incoming} first: a band, if the next price beyond it is acceptable. */
+    private Reason getStopReason(ReferenceOrder incoming) {
+        int band = getBand(incoming.side);
+        int nextPrice = incoming.side == Side.BUY ? band + Prices.getTickSize(band) : Prices.roundDown(band - 1);
+        boolean isBandFirst =
+                band != 0 && (incoming.price != 0 || getCollar(incoming.side).test(nextPrice));
+        return isBandFirst ? Reason.PRICE_BAND : Reason.PRICE_COLLAR;
     }
 
     /** Returns why a fill-or-kill order cannot fill completely, or {@link Reason#NONE}. */
@@ -333,7 +367,7 @@ public final class ReferenceBook {
             if (quantity >= incoming.openQuantity) {
                 return acceptsPrice.test(level.getPrice())
                         ? findKillReason(planSweep(incoming, reporter.rules.maxSweepOrders()))
-                        : Reason.PRICE_COLLAR;
+                        : getStopReason(incoming);
             }
             if (orderCount > reporter.rules.maxSweepOrders()) {
                 return Reason.SWEEP_LIMIT;
@@ -442,12 +476,14 @@ public final class ReferenceBook {
                     .previousOrderId(fill.reportSequence());
             reporter.sendReport(Attributes.copyFrom(fill));
         }
+        volatility.onBreak(fills.get(0).matchId());
     }
 
     /** Returns the match ID. */
     private long recordTrade(int price, int quantity) {
         long matchId = reporter.assignMatchId();
         trades.addTrade(matchId, price, quantity);
+        volatility.onTrade(matchId, price, quantity);
         symbolSequence++;
         return matchId;
     }

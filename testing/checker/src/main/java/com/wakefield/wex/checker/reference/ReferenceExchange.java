@@ -234,6 +234,14 @@ public final class ReferenceExchange implements InputHandler {
         if (reason == Reason.NONE) {
             reason = checkSymbolRules(book, side, request.price());
         }
+        boolean isDayLimit = timeInForce == TimeInForce.DAY && request.price() != 0;
+        if (reason == Reason.NONE && isDayLimit && !book.volatility.allowsPrice(side, request.price())) {
+            reason = Reason.PRICE_BAND;
+        }
+        if (reason == Reason.NONE && book.volatility.findOrderThroughBand().isPresent()) {
+            refuseRequest(input, ReportType.BUSY, Reason.NONE);
+            return false;
+        }
         if (reason == Reason.NONE && request.action() == Action.ENTER && book.collectsOrder(timeInForce)) {
             reason = checkCollectedOrder(book, timeInForce, reporter.getSession(input.session()));
         }

@@ -9,6 +9,7 @@ import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.auction.AuctionRules;
 import com.wakefield.wex.protocol.auction.HaltReason;
+import com.wakefield.wex.protocol.auction.VolatilityRules;
 import com.wakefield.wex.protocol.codec.AuctionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.AuctionStepInputDecoder;
 import com.wakefield.wex.protocol.codec.AuditInputDecoder;
@@ -37,6 +38,7 @@ import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.TimerInputDecoder;
 import com.wakefield.wex.protocol.codec.TradeBreakInputDecoder;
+import com.wakefield.wex.protocol.codec.VolatilityRulesInputDecoder;
 import com.wakefield.wex.protocol.trade.TradeBreak;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -71,6 +73,7 @@ final class ReferenceMarket {
     private int lastRecoveryNumber;
     private int tradingDay;
     private int breakCount;
+    private VolatilityRules volatilityRules = VolatilityRules.INITIAL;
 
     ReferenceMarket(Reporter reporter) {
         this.reporter = reporter;
@@ -78,14 +81,14 @@ final class ReferenceMarket {
         this.auctions = new ReferenceAuctionSchedule(this, reporter);
         addHandler(new StartDayInputDecoder(), this::startDay);
         addHandler(new PartitionRulesInputDecoder(), rules -> changeRules(PartitionRules.decode(rules)));
-        addHandler(
-                new SymbolRulesInputDecoder(),
-                rules -> listSymbol(rules.symbol(), rules.referencePrice(), rules.haltReason()).collarBasisPoints =
-                        rules.collarBasisPoints());
+        addHandler(new SymbolRulesInputDecoder(), this::setSymbolRules);
         addHandler(
                 new ReferencePriceInputDecoder(),
                 change -> Optional.ofNullable(booksBySymbol.get(change.symbol()))
-                        .ifPresent(book -> book.trades.setReferencePrice(change.referencePrice())));
+                        .ifPresent(book -> {
+                            book.trades.setReferencePrice(change.referencePrice());
+                            book.volatility.restartBands();
+                        }));
         addHandler(new SessionRulesInputDecoder(), this::setSessionRules);
         addHandler(new MemberNameInputDecoder(), name -> addSession(name.session()).memberName = name.member());
         addHandler(new LoginInputDecoder(), this::logIn);
@@ -100,8 +103,12 @@ final class ReferenceMarket {
         addHandler(new PreOpenInputDecoder(), unused -> openMarket(true));
         addHandler(new HaltInputDecoder(), this::applyHalt);
         addHandler(new AuctionRulesInputDecoder(), rules -> auctions.rules = AuctionRules.decode(rules));
-        addHandler(new TimerInputDecoder(), timer -> auctions.advanceTime(timer.timeNs()));
-        addHandler(new AuctionStepInputDecoder(), unused -> auctions.runStep());
+        addHandler(new TimerInputDecoder(), timer -> advanceTime(timer.timeNs()));
+        addHandler(new VolatilityRulesInputDecoder(), rules -> volatilityRules = VolatilityRules.decode(rules));
+        addHandler(new AuctionStepInputDecoder(), unused -> {
+            auctions.runStep();
+            cancelOrdersThroughBands();
+        });
         addHandler(new DelistInputDecoder(), this::delistSymbol);
         addHandler(new HistoryInputDecoder(), unused -> reporter.startIdRange(tradingDay));
         addHandler(new LoginRenewalInputDecoder(), unused -> {});
@@ -168,13 +175,42 @@ final class ReferenceMarket {
         return blockedMemberIds.stream().anyMatch(session::belongsTo);
     }
 
-    private ReferenceBook listSymbol(long symbol, int referencePrice, int haltReasonCode) {
+    private void advanceTime(long timeNs) {
+        auctions.advanceTime(timeNs);
+        for (ReferenceBook book : books) {
+            if (book.volatility.advanceTime(auctions.getTimeNs(), volatilityRules)) {
+                auctions.scheduleReopening(book, HaltReason.VOLATILITY, volatilityRules.pauseMs(), true);
+                auctions.updateStatus(book);
+            }
+        }
+        cancelOrdersThroughBands();
+    }
+
+    private void cancelOrdersThroughBands() {
+        int count = 0;
+        int stepSize = Math.min(AuctionRules.MAX_STEP_SIZE, reporter.rules.maxSweepOrders());
+        for (ReferenceBook book : books) {
+            for (; count < stepSize && book.volatility.findOrderThroughBand().isPresent(); count++) {
+                ReferenceOrder order = book.volatility.findOrderThroughBand().orElseThrow();
+                book.cancelOrder(order.session, order.firstOrderId, 0, Reason.PRICE_BAND);
+            }
+        }
+    }
+
+    private void setSymbolRules(SymbolRulesInputDecoder rules) {
+        ReferenceBook book = listSymbol(rules.symbol(), rules.referencePrice(), rules.haltReason(), rules.luldTier());
+        book.collarBasisPoints = rules.collarBasisPoints();
+        book.volatility.setTier(rules.luldTier());
+    }
+
+    private ReferenceBook listSymbol(long symbol, int referencePrice, int haltReasonCode, int luldTier) {
         return booksBySymbol.computeIfAbsent(symbol, unused -> {
             if (haltReasonCode != 0) {
                 haltReasons.put(symbol, HaltReason.fromCode(haltReasonCode));
             }
             ReferenceBook book = new ReferenceBook(symbol, referencePrice, getStatus(symbol), reporter);
             auctions.updateStatus(book);
+            book.volatility.setTier(luldTier);
             book.resetSequence();
             book.moveSequence(reporter.rules.version() >= 3 ? lastRecoveryNumber : 0);
             books.add(book);

@@ -39,6 +39,10 @@ final class ReferenceTrades {
         referenceIndex = matchIds.size();
     }
 
+    int getReferencePrice() {
+        return referencePrice;
+    }
+
     /** Returns the later of the last trade's price and the reference price. */
     int getCenterPrice() {
         return getLastIndex() < referenceIndex ? referencePrice : getLastPrice();

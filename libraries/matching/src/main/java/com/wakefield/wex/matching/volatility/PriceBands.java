@@ -1,0 +1,202 @@
+package com.wakefield.wex.matching.volatility;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.wakefield.wex.matching.OrderBook;
+import com.wakefield.wex.matching.Request;
+import com.wakefield.wex.matching.book.Book;
+import com.wakefield.wex.matching.book.BookSide;
+import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.auction.VolatilityRules;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+
+/** The limit up-limit down state of one symbol that has a tier. It is <i>active</i> during continuous trading. */
+public final class PriceBands {
+    /** A duration that starts at the next {@code TimerInput}, or no limit state. */
+    private static final long NOT_STARTED = -1;
+
+    private static final int HIGH_PRICE = 3 * Prices.UNITS_PER_DOLLAR;
+    private static final int LOW_PRICE = 75 * Prices.UNITS_PER_CENT;
+    private static final int MAX_LOW_PRICE_WIDTH = 15 * Prices.UNITS_PER_CENT;
+
+    private final OrderBook book;
+    private final int tier;
+    private final PriceMean mean = new PriceMean();
+
+    // All three are 0 unless the bands are active.
+    private int reference;
+    private int lowerBand;
+    private int upperBand;
+
+    private long referenceNs;
+    private long bucketEndNs;
+    private long limitStateNs;
+
+    // The band at which the symbol has paused, or 0, and the number of its last trade then.
+    private int pausePrice;
+    private long pauseTradeNumber;
+
+    public PriceBands(OrderBook book, int tier) {
+        this.book = book;
+        this.tier = tier;
+    }
+
+    public int getTier() {
+        return tier;
+    }
+
+    public int getReference() {
+        return reference;
+    }
+
+    public int getLowerBand() {
+        return lowerBand;
+    }
+
+    public int getUpperBand() {
+        return upperBand;
+    }
+
+    boolean isActive() {
+        return upperBand != 0;
+    }
+
+    public void addTrade(int price, int quantity) {
+        if (isEligible(quantity)) {
+            mean.addTrade(price);
+        }
+    }
+
+    void activate() {
+        boolean isUntradedPause = pausePrice != 0 && pauseTradeNumber == book.getHighestTradeNumber();
+        setReference(isUntradedPause ? pausePrice : book.getLastOrReferencePrice());
+        mean.clear(book.getHighestTradeNumber());
+        referenceNs = NOT_STARTED;
+        bucketEndNs = NOT_STARTED;
+        limitStateNs = NOT_STARTED;
+        pausePrice = 0;
+    }
+
+    void deactivate() {
+        reference = 0;
+        lowerBand = 0;
+        upperBand = 0;
+    }
+
+    /** Call this after a change of the symbol's reference price. */
+    void restart() {
+        pausePrice = 0;
+        if (isActive()) {
+            activate();
+        }
+    }
+
+    /** Call this after the book has removed the trade. */
+    void removeTrade(long tradeNumber, int price, int quantity) {
+        pausePrice = 0;
+        if (isEligible(quantity)) {
+            mean.removeTrade(tradeNumber, price);
+        }
+        if (isActive()) {
+            setReference(mean.getMean() == 0 ? book.getLastOrReferencePrice() : mean.getMean());
+            referenceNs = NOT_STARTED;
+        }
+    }
+
+    /** Moves the bands if that is due. Returns true if the symbol has to pause instead. */
+    boolean advanceTime(long timeNs, VolatilityRules rules) {
+        long bucketNs = MILLISECONDS.toNanos(rules.meanMs()) / VolatilityRules.MEAN_BUCKET_COUNT;
+        referenceNs = referenceNs == NOT_STARTED ? timeNs : referenceNs;
+        bucketEndNs = bucketEndNs == NOT_STARTED ? timeNs + bucketNs : bucketEndNs;
+        if (timeNs >= bucketEndNs) {
+            long bucketCount = 1 + (timeNs - bucketEndNs) / bucketNs;
+            mean.startBuckets(bucketCount, book.getHighestTradeNumber());
+            bucketEndNs += bucketCount * bucketNs;
+        }
+        int limitPrice = findLimitPrice();
+        if (limitPrice == 0) {
+            limitStateNs = NOT_STARTED;
+            moveIfDue(timeNs, rules);
+            return false;
+        }
+        limitStateNs = limitStateNs == NOT_STARTED ? timeNs : limitStateNs;
+        if (timeNs - limitStateNs < MILLISECONDS.toNanos(rules.limitStateMs())) {
+            return false;
+        }
+        pausePrice = limitPrice;
+        pauseTradeNumber = book.getHighestTradeNumber();
+        return true;
+    }
+
+    public void write(DataOutput output) throws IOException {
+        output.writeInt(reference);
+        output.writeInt(pausePrice);
+        output.writeLong(pauseTradeNumber);
+        if (isActive()) {
+            output.writeLong(referenceNs);
+            output.writeLong(bucketEndNs);
+            output.writeLong(limitStateNs);
+            mean.write(output);
+        }
+    }
+
+    public void read(DataInput input) throws IOException {
+        int storedReference = input.readInt();
+        pausePrice = input.readInt();
+        pauseTradeNumber = input.readLong();
+        if (storedReference != 0) {
+            setReference(storedReference);
+            referenceNs = input.readLong();
+            bucketEndNs = input.readLong();
+            limitStateNs = input.readLong();
+            mean.read(input);
+        }
+    }
+
+    private boolean isEligible(int quantity) {
+        return isActive() && quantity >= MarketRules.computeRoundLot(book.getReferencePrice());
+    }
+
+    private void moveIfDue(long timeNs, VolatilityRules rules) {
+        int meanPrice = mean.getMean();
+        if (meanPrice != 0
+                && 100L * Math.abs(meanPrice - reference) >= reference
+                && timeNs - referenceNs >= MILLISECONDS.toNanos(rules.holdMs())) {
+            setReference(meanPrice);
+            referenceNs = timeNs;
+        }
+    }
+
+    /** Returns the band that the best displayed bid or offer is at, or 0. */
+    private int findLimitPrice() {
+        long bids = Book.getSide(book.getAddress(), Request.BUY);
+        long offers = Book.getSide(book.getAddress(), Request.SELL);
+        if (BookSide.getBestKey(bids) == BookSide.toKey(bids, upperBand)) {
+            return upperBand;
+        }
+        return BookSide.getBestKey(offers) == BookSide.toKey(offers, lowerBand) ? lowerBand : 0;
+    }
+
+    private void setReference(int price) {
+        reference = Math.max(1, price);
+        long width = computeWidth();
+        lowerBand = roundToTick(reference - width);
+        upperBand = roundToTick(reference + width);
+    }
+
+    private long computeWidth() {
+        int previousClose = book.getReferencePrice();
+        if (previousClose < LOW_PRICE) {
+            return Math.min(MAX_LOW_PRICE_WIDTH, reference * 75L / 100);
+        }
+        return (long) reference * (previousClose <= HIGH_PRICE ? 20 : 5 * tier) / 100;
+    }
+
+    private static int roundToTick(long price) {
+        long halfTick = price < Prices.UNITS_PER_DOLLAR ? 0 : Prices.UNITS_PER_CENT / 2;
+        return Prices.roundDown((int) Math.min(Prices.MAX_PRICE, price + halfTick));
+    }
+}

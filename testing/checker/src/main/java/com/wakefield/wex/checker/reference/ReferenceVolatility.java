@@ -1,0 +1,103 @@
+package com.wakefield.wex.checker.reference;
+
+import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.protocol.auction.VolatilityRules;
+import com.wakefield.wex.protocol.codec.Side;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Limit up-limit down in one symbol of the reference book. */
+final class ReferenceVolatility {
+    private static final List<Side> SIDES = List.of(Side.BUY, Side.SELL);
+
+    private final ReferenceBook book;
+    private int tier;
+
+    /** Null unless the symbol has a tier and trades continuously. */
+    private @Nullable ReferenceBands bands;
+
+    /** The band that has caused a pause, until anything else sets a price. */
+    private int pausePrice;
+
+    ReferenceVolatility(ReferenceBook book) {
+        this.book = book;
+    }
+
+    int getBand(Side side) {
+        return bands == null ? 0 : bands.getBand(side);
+    }
+
+    boolean allowsPrice(Side side, int price) {
+        return bands == null || bands.allowsPrice(side, price);
+    }
+
+    void setTier(int newTier) {
+        if (newTier != tier) {
+            tier = newTier;
+            restartBands();
+        }
+    }
+
+    void restartBands() {
+        changeBands(() -> {
+            pausePrice = 0;
+            bands = null;
+            onStatus();
+        });
+    }
+
+    void onStatus() {
+        if (tier == 0 || book.getStatus() != MarketStatus.OPEN) {
+            bands = null;
+        } else if (bands == null) {
+            int reference = pausePrice != 0 ? pausePrice : book.trades.getCenterPrice();
+            bands = new ReferenceBands(tier, book.trades.getReferencePrice(), reference);
+            pausePrice = 0;
+        }
+    }
+
+    void onTrade(long matchId, int price, int quantity) {
+        pausePrice = 0;
+        if (bands != null) {
+            bands.addTrade(matchId, price, quantity);
+        }
+    }
+
+    void onBreak(long matchId) {
+        pausePrice = 0;
+        Optional.ofNullable(bands)
+                .ifPresent(active -> changeBands(() -> active.breakTrade(matchId, book.trades.getCenterPrice())));
+    }
+
+    /** Returns whether the symbol has to pause. */
+    boolean advanceTime(long timeNs, VolatilityRules rules) {
+        ReferenceBands active = bands;
+        if (active == null) {
+            return false;
+        }
+        Optional<Integer> limitPrice = SIDES.stream()
+                .filter(side -> book.getBestPrice(side) == active.getBand(side))
+                .map(active::getBand)
+                .findFirst();
+        changeBands(() ->
+                pausePrice = active.advanceTime(timeNs, rules, limitPrice.isPresent()) ? limitPrice.orElseThrow() : 0);
+        return pausePrice != 0;
+    }
+
+    Optional<ReferenceOrder> findOrderThroughBand() {
+        return (bands == null ? Stream.<Side>empty() : SIDES.stream())
+                .flatMap(book::listBestOrders)
+                .filter(order -> !allowsPrice(order.side, order.price))
+                .findFirst();
+    }
+
+    private void changeBands(Runnable change) {
+        List<Integer> previousBands = SIDES.stream().map(this::getBand).toList();
+        change.run();
+        if (!previousBands.equals(SIDES.stream().map(this::getBand).toList())) {
+            book.recordEvent();
+        }
+    }
+}
