@@ -22,11 +22,6 @@ public record ConnectionOptions(
     public static final ConnectionOptions INTERNAL =
             new ConnectionOptions(256 * 1024, 64 << 20, MILLISECONDS.toNanos(250), SECONDS.toNanos(3), true);
 
-    public ConnectionOptions(
-            int maxFrameLength, int maxPendingBytes, long heartbeatIntervalNs, long idleTimeoutNs, Pacing pacing) {
-        this(maxFrameLength, maxPendingBytes, heartbeatIntervalNs, idleTimeoutNs, pacing == Pacing.SESSION);
-    }
-
     /** Creates the options of a connection that does not measure its round trip. */
     public ConnectionOptions(int maxFrameLength, int maxPendingBytes, long heartbeatIntervalNs, long idleTimeoutNs) {
         this(maxFrameLength, maxPendingBytes, heartbeatIntervalNs, idleTimeoutNs, false);

@@ -38,6 +38,9 @@ public final class EventLoop implements AutoCloseable {
     /** From this write interval on, a sleep is a small part of the delay, and replaces spinning too. */
     private static final long MIN_SLEEPING_WRITE_INTERVAL_NS = MICROSECONDS.toNanos(150);
 
+    /** After a pause, the heartbeats of thousands of connections stay due together. Orders must not wait for all. */
+    private static final int MAX_TIMERS_PER_ITERATION = 32;
+
     private static final long POLLING = Long.MAX_VALUE;
 
     private final Platform platform;
@@ -249,7 +252,7 @@ public final class EventLoop implements AutoCloseable {
             refreshTime();
             workCount++;
         }
-        while (getNextTimerDeadlineNs() <= nowNs) {
+        for (int count = 0; count < MAX_TIMERS_PER_ITERATION && getNextTimerDeadlineNs() <= nowNs; count++) {
             timers.remove().onDequeued(nowNs);
         }
         for (int index = 0; index < agents.size(); index++) {

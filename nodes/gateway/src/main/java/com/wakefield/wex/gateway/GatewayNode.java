@@ -29,7 +29,6 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.Network;
 import com.wakefield.wex.transport.Node.Role;
-import com.wakefield.wex.transport.Pacing;
 import com.wakefield.wex.transport.liveness.MoveLog;
 import com.wakefield.wex.transport.timing.OrderLimits;
 import java.util.Arrays;
@@ -45,11 +44,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GatewayNode implements ManagedNode, Acceptor {
     static final ConnectionOptions MEMBER_OPTIONS = new ConnectionOptions(
-            64 * 1024,
-            64 << 20,
-            MILLISECONDS.toNanos(250),
-            SECONDS.toNanos(MemberOutput.IDLE_TIMEOUT_SECONDS),
-            Pacing.SESSION);
+            64 * 1024, 64 << 20, MILLISECONDS.toNanos(250), SECONDS.toNanos(MemberOutput.IDLE_TIMEOUT_SECONDS), true);
     /** Each connection has its own limits, but those of thousands of connections add up to more than a machine has. */
     static final long MAX_TOTAL_BUFFERED_BYTES = 256 << 20;
 

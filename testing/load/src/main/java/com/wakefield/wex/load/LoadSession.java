@@ -17,6 +17,7 @@ import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
 import com.wakefield.wex.transport.EventLoop;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ final class LoadSession implements FixSessionListener {
     private final EventLoop loop;
     private final HistoryWriter history;
     private final RequestMeter meter;
+    private final Consumer<LoadSession> disconnectListener;
     private final SessionClient trading;
     private final PendingRequests pending;
     private final UnsafeBuffer requestBuffer = new UnsafeBuffer(new byte[RequestEncoder.ENCODED_LENGTH]);
@@ -42,7 +44,14 @@ final class LoadSession implements FixSessionListener {
     private long recordedMaxDelayNs = -1;
 
     LoadSession(
-            int index, SessionPlan plan, int tradingDay, EventLoop loop, HistoryWriter history, RequestMeter meter) {
+            int index,
+            SessionPlan plan,
+            int tradingDay,
+            EventLoop loop,
+            HistoryWriter history,
+            RequestMeter meter,
+            Consumer<LoadSession> disconnectListener) {
+        this.disconnectListener = disconnectListener;
         this.index = index;
         this.account = plan.account();
         this.measured = plan.measured();
@@ -171,6 +180,7 @@ final class LoadSession implements FixSessionListener {
         }
         lastDisconnectCause = cause;
         openedPartitions.clear();
+        disconnectListener.accept(this);
     }
 
     private void recordMaxOrderDelay() {

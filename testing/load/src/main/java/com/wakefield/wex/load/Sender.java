@@ -10,7 +10,9 @@ import com.wakefield.wex.server.cpu.CpuAffinity;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,10 @@ final class Sender implements Runnable {
     private static final int MAX_PENDING_COUNT = 1_000_000;
 
     private static final long STATUS_INTERVAL_NS = MILLISECONDS.toNanos(20);
+
+    /** Visiting thousands of sessions at once would delay the requests that are due meanwhile by a millisecond. */
+    private static final int MAX_EXPIRY_CHECK_COUNT = 256;
+
     private static final long SELECT_RESOLUTION_NS = MILLISECONDS.toNanos(1);
     private static final long MAX_PARK_NS = MICROSECONDS.toNanos(50);
 
@@ -38,7 +44,9 @@ final class Sender implements Runnable {
     private final HistoryWriter history;
     private final RequestMeter meter;
     private final List<LoadSession> sessions = new ArrayList<>();
+    private final Set<LoadSession> unreadySessions = new LinkedHashSet<>();
     private @Nullable RequestSource source;
+    private int expiryCheckIndex;
 
     /** The monotonic time of the next batch, or {@link RequestSource#EXHAUSTED} before the start and after the end. */
     private long nextBatchNs = RequestSource.EXHAUSTED;
@@ -61,8 +69,10 @@ final class Sender implements Runnable {
         this.meter = meter;
         loop.execute(() -> {
             for (SessionPlan plan : plans) {
-                sessions.add(new LoadSession(sessions.size(), plan, config.tradingDay(), loop, history, meter));
+                sessions.add(new LoadSession(
+                        sessions.size(), plan, config.tradingDay(), loop, history, meter, unreadySessions::add));
             }
+            unreadySessions.addAll(sessions);
             loop.createTimer(this::updateStatus).scheduleRepeating(STATUS_INTERVAL_NS);
         });
         loop.addAgent(this::sendDueRequests);
@@ -173,12 +183,14 @@ final class Sender implements Runnable {
     private void updateStatus() {
         long expiryNs = loop.getNowNs() - SECONDS.toNanos(settings.timeoutSeconds());
         long pendingCount = meter.getPendingCount();
-        LoadSession unreadySession = null;
-        for (LoadSession session : sessions) {
-            session.expireRequests(expiryNs);
-            unreadySession = session.isReady(partitionCount) ? unreadySession : session;
+        for (int count = Math.min(sessions.size(), MAX_EXPIRY_CHECK_COUNT); count > 0; count--) {
+            expiryCheckIndex = (expiryCheckIndex + 1) % sessions.size();
+            sessions.get(expiryCheckIndex).expireRequests(expiryNs);
         }
-        loginProblem = unreadySession == null ? null : unreadySession.describeLoginState();
+        unreadySessions.removeIf(session -> session.isReady(partitionCount));
+        loginProblem = unreadySessions.isEmpty()
+                ? null
+                : unreadySessions.iterator().next().describeLoginState();
         if (meter.getPendingCount() < pendingCount) {
             // A timeout fails the run, so the remaining requests would only postpone that result.
             nextBatchNs = RequestSource.EXHAUSTED;

@@ -41,6 +41,23 @@ class EventLoopTest {
     }
 
     @Test
+    void shouldRunAgentsBetweenManyTimersThatAreDueTogether() {
+        List<Integer> expiredCounts = new ArrayList<>();
+        AtomicInteger expiredCount = new AtomicInteger();
+        for (int index = 0; index < 100; index++) {
+            loop.createTimer(expiredCount::incrementAndGet).schedule(NANOS_PER_MILLI);
+        }
+        loop.addAgent(nowNs -> {
+            expiredCounts.add(expiredCount.get());
+            return 0;
+        });
+
+        simulation.runFor(Duration.ofMillis(2));
+
+        assertThat(expiredCounts).endsWith(32, 64, 96, 100);
+    }
+
+    @Test
     void shouldRepeatATimerUntilItIsCanceled() {
         timer.scheduleRepeating(10 * NANOS_PER_MILLI);
         loop.createTimer(timer::cancel).schedule(35 * NANOS_PER_MILLI);
