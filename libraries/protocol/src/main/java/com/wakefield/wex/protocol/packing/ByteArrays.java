@@ -1,0 +1,46 @@
+package com.wakefield.wex.protocol.packing;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+
+/**
+ * Little-endian access to byte arrays. An {@code UnsafeBuffer} may wrap native memory, so the compiler reloads its
+ * fields after every access.
+ */
+final class ByteArrays {
+    private static final VarHandle CHARS = MethodHandles.byteArrayViewVarHandle(char[].class, LITTLE_ENDIAN);
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, LITTLE_ENDIAN);
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
+
+    private ByteArrays() {}
+
+    static char getChar(byte[] array, int offset) {
+        return (char) CHARS.get(array, offset);
+    }
+
+    static int getInt(byte[] array, int offset) {
+        return (int) INTS.get(array, offset);
+    }
+
+    static long getLong(byte[] array, int offset) {
+        return (long) LONGS.get(array, offset);
+    }
+
+    static void putByte(byte[] array, int offset, long value) {
+        array[offset] = (byte) value;
+    }
+
+    static void putChar(byte[] array, int offset, long value) {
+        CHARS.set(array, offset, (char) value);
+    }
+
+    static void putInt(byte[] array, int offset, long value) {
+        INTS.set(array, offset, (int) value);
+    }
+
+    static void putLong(byte[] array, int offset, long value) {
+        LONGS.set(array, offset, value);
+    }
+}
