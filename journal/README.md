@@ -70,6 +70,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [itch-day](itch-day.md) | ITCH's system events, states and times, and their upgrade |
 | [feed-freshness](feed-freshness.md) | The age of a book on its reader's clock, and moves away from a lagging relay |
 | [feed-failover](feed-failover.md) | Failover within a second, and the congestion collapse that it first caused |
+| [feed-datagrams](feed-datagrams.md) | Conflated books over UDP, their repair after a loss, and the capacity of an edge relay |
 
 ## Operations
 

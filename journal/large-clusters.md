@@ -123,7 +123,7 @@ after 2 s.
 
 **Two larger configurations missed the one-second feed catch-up.** They kept every other promise. In both, one host ran all
 subscribers of an edge relay, and the late ones were on hosts that dropped packets. The subscribers of all these runs failed over without
-[waiting for a retransmission](../docs/market-data.md#the-relay-tree); the library's wait has only been [measured on one machine](../docs/performance.md#congestion).
+[waiting for a retransmission](../docs/market-data.md#the-relay-tree); the library's wait has only been [measured on one machine](feed-datagrams.md#problem).
 
 | Subscribers | Edge relays | Result |
 |---|---|---|

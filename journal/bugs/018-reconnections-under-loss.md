@@ -1,6 +1,6 @@
 # Bug 18: packet loss makes subscribers reconnect, which adds to the loss
 
-Status: open.
+Status: fixed.
 
 **Found by.** The runs with 150,000 and 250,000 subscribers, and `benchmarks/feed-congestion`.
 
@@ -52,6 +52,9 @@ still behind when the run ended.
 `benchmarks/feed-congestion` itself, with its defaults, ran once on 24 CPUs at a load average of 105 on 32. It sent 300,000 requests/s, of which 66% got `BUSY`.
 The first second had 6,321 drops and 92 connections, and the others none. The check was clean, with a catch-up of 971 ms.
 
-**Test.** `DelayedUpdatesTest.shouldNotReconnectBecauseOfPacketLossAlone`, an expected failure.
+**Fix.** Books come as [datagrams](../feed-datagrams.md). A loss delays no later update, and a subscriber can ask a silent relay again every 25 ms, where TCP retransmits after 200 ms and then doubles that.
+It also sees each loss, so it knows when to wait longer, and the relay lengthens its interval. A subscriber that chooses TCP, or whose UDP is blocked, still depends on TCP's retransmissions; `docs/guarantees.md` states that limit.
 
-**Cost.** None.
+**Test.** `DelayedUpdatesTest.shouldNotReconnectBecauseOfPacketLossAlone` and `DatagramFeedTest.shouldBeCurrentWithinASecondWithoutReconnectingOnALossyPath`.
+
+**Cost.** A second socket per subscriber.

@@ -21,7 +21,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [15](015-false-figures-of-the-tools.md) | fixed | `wex check` and `summary.json` report delays that did not occur |
 | [16](016-fix-cancel-on-disconnect-late.md) | a limit | Cancel on disconnect is late while a FIX shard is down |
 | [17](017-failover-after-repeated-silences.md) | fixed | After repeated silences of a relay, subscribers are current only after 2.7 s |
-| [18](018-reconnections-under-loss.md) | open | Packet loss makes subscribers reconnect, which adds to the loss |
+| [18](018-reconnections-under-loss.md) | fixed | Packet loss makes subscribers reconnect, which adds to the loss |
 | [19](019-all-publishers-restart.md) | open | When all publishers of a partition restart, books are stale for seconds |
 | [20](020-rounds-by-account.md) | fixed | One account with many intervals delays a relay's other subscribers |
 | [21](021-flood-makes-others-busy.md) | open for FIX | One flooding session gives other members BUSY |
@@ -343,7 +343,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [404](404-backdated-entry.md) | fixed | An entry is backdated over a pause of the primary |
 | [414](414-order-without-a-backup.md) | fixed | An idle primary sequences an order 100 ms after both backups died |
 | [415](415-late-acknowledgements-in-an-overload.md) | open | In an overload, acknowledgements are more than 5 ms later |
-| [416](416-catch-up-after-paused-relays.md) | open | A slow subscriber misses the second after a pause of all relays |
+| [416](416-catch-up-after-paused-relays.md) | fixed | A slow subscriber misses the second after a pause of all relays |
 | [417](417-fix-busy-after-lost-start-records.md) | fixed | A FIX shard without start records answers busy to an order that took effect |
 | [418](418-fix-orders-wait-past-two-syncs.md) | fixed | FIX orders miss a deadline that covers two syncs |
 | [420](420-restore-reuses-an-exec-id.md) | fixed | After a restore of copied files, FIX gets no notice of void fills, and ExecIDs repeat |

@@ -5,6 +5,7 @@
   <xi:include href="common-types.xml"/>
 
   <types>
+    <type name="KeyNonce" primitiveType="uint8" length="16"/>
     <enum name="SubscribeRejectReason" encodingType="uint8">
       <validValue name="UNKNOWN_SYMBOL">1</validValue>
       <validValue name="SUBSCRIPTION_LIMIT">2</validValue>
@@ -50,6 +51,14 @@
     <field name="stale" id="3" type="BooleanType" description="The symbol's upstream is lost."/>
   </sbe:message>
 
+  <sbe:message name="PackedBook" id="129" sinceVersion="4"
+    description="Replaces BookUpdate in book format 4. The payload is an image; see PackedBookCodec.java.">
+    <field name="symbol" id="1" type="int64"/>
+    <field name="timestampNs" id="2" type="int64" description="Of the last event."/>
+    <field name="changeSpanNs" id="3" type="uint32"
+      description="No event of this update precedes the last by more than this; 2^32 - 1 if unknown."/>
+  </sbe:message>
+
   <sbe:message name="FeedPing" id="106" description="From either end. The other answers with FeedPong.">
     <field name="position" id="1" type="int64"/>
   </sbe:message>
@@ -68,10 +77,59 @@
       description="On the reader's clock. Each unmarked book of this connection has every event saved before it."/>
     <field name="lagMs" id="2" type="OptionalUint16" sinceVersion="4"
       description="The age of the server's slowest responsive upstream, whether or not its books are marked."/>
+    <field name="extraIntervalMs" id="3" type="OptionalUint16" sinceVersion="4"
+      description="How much overload or packet loss lengthens the subscriber's interval."/>
   </sbe:message>
 
   <sbe:message name="UpdateTime" id="117" sinceVersion="4" description="From the server, before a subscriber's updates.">
     <field name="timeNs" id="1" type="int64" description="Like BookConfirmation's, but only for the following updates."/>
+  </sbe:message>
+
+  <!-- On the TCP connection, these move the updates to datagrams and back; see docs/feed-datagrams.md. -->
+
+  <sbe:message name="OpenDatagrams" id="120" sinceVersion="4" description="From the client. Replaces any earlier offer.">
+    <field name="clientNonce" id="1" type="KeyNonce"/>
+  </sbe:message>
+
+  <sbe:message name="DatagramOffer" id="121" sinceVersion="4" description="From the server.">
+    <field name="sessionId" id="1" type="int64"/>
+    <field name="serverNonce" id="2" type="KeyNonce"/>
+  </sbe:message>
+
+  <sbe:message name="StartDatagrams" id="122" sinceVersion="4" description="From the client.">
+    <field name="token" id="1" type="int64" description="Copied from the AddressChallenge."/>
+  </sbe:message>
+
+  <sbe:message name="DatagramsStarted" id="123" sinceVersion="4"
+    description="From the server. Later updates are datagrams, which the client reads only after this."/>
+
+  <sbe:message name="StopDatagrams" id="124" sinceVersion="4"
+    description="From the client, which reads no more datagrams. The unacknowledged books are sent again."/>
+
+  <!-- Each datagram starts with one of these. -->
+
+  <sbe:message name="DatagramHello" id="125" sinceVersion="4" description="From the client, once per offer.">
+    <field name="sessionId" id="1" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="AddressChallenge" id="126" sinceVersion="4" description="The answer to DatagramHello.">
+    <field name="token" id="1" type="int64"/>
+  </sbe:message>
+
+  <sbe:message name="BookDatagram" id="127" sinceVersion="4" description="From the server, before other messages.">
+    <field name="sequence" id="1" type="int64" description="From 1. The client drops any that is not its highest."/>
+    <field name="requiredMask" id="2" type="uint64"
+      description="If bit i is set, this datagram's BookConfirmation counts only with datagram sequence - i."/>
+  </sbe:message>
+
+  <sbe:message name="DatagramAck" id="128" sinceVersion="4" description="From the client.">
+    <field name="sessionId" id="1" type="int64"/>
+    <field name="sequence" id="2" type="int64" description="From 1. The server drops any that is not its highest."/>
+    <field name="highestSequence" id="3" type="int64" description="Of the last accepted BookDatagram, or 0."/>
+    <field name="receivedMask" id="4" type="uint64" description="Bit i: highestSequence - i was accepted."/>
+    <field name="position" id="5" type="int64" description="Of the last FeedPing in a datagram, or 0."/>
+    <field name="timeNs" id="6" type="int64" description="As in BookAgeProbe."/>
+    <field name="replyRequested" id="7" type="BooleanType" description="Asks for a datagram with a FeedPong."/>
   </sbe:message>
 
   <!-- The remaining messages are for the link between a relay and its parent. Type 108 is retired. -->

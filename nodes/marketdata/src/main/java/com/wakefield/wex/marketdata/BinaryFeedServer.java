@@ -5,15 +5,19 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.client.feed.Conflation;
+import com.wakefield.wex.client.feed.FeedConnector;
 import com.wakefield.wex.client.feed.PartitionSet;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.marketdata.conflation.BookFrames;
 import com.wakefield.wex.marketdata.conflation.Conflator;
 import com.wakefield.wex.marketdata.conflation.FeedLimits;
 import com.wakefield.wex.marketdata.conflation.FeedQuotas;
 import com.wakefield.wex.marketdata.conflation.SubscriberSession;
 import com.wakefield.wex.marketdata.conflation.UpdateSink;
+import com.wakefield.wex.marketdata.datagram.DatagramServer;
+import com.wakefield.wex.marketdata.datagram.DatagramSession;
 import com.wakefield.wex.marketdata.link.ChildLink;
 import com.wakefield.wex.marketdata.link.ChildLinks;
 import com.wakefield.wex.marketdata.link.ParentLink;
@@ -21,13 +25,18 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.codec.BookAgeProbeDecoder;
+import com.wakefield.wex.protocol.codec.DatagramOfferEncoder;
+import com.wakefield.wex.protocol.codec.DatagramsStartedEncoder;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.FeedPingDecoder;
 import com.wakefield.wex.protocol.codec.FeedPongDecoder;
 import com.wakefield.wex.protocol.codec.FeedPongEncoder;
 import com.wakefield.wex.protocol.codec.FeedStatusEncoder;
+import com.wakefield.wex.protocol.codec.OpenDatagramsDecoder;
 import com.wakefield.wex.protocol.codec.OpenFeedDecoder;
 import com.wakefield.wex.protocol.codec.OpenRelayLinkDecoder;
+import com.wakefield.wex.protocol.codec.StartDatagramsDecoder;
+import com.wakefield.wex.protocol.codec.StopDatagramsDecoder;
 import com.wakefield.wex.protocol.codec.SubscribeBookDecoder;
 import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
 import com.wakefield.wex.protocol.codec.SubscribeRejectedEncoder;
@@ -39,6 +48,7 @@ import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.Network;
 import com.wakefield.wex.transport.Timer;
 import java.util.ArrayList;
@@ -75,6 +85,7 @@ final class BinaryFeedServer implements Acceptor {
     private final BookFrames frames;
     private final ChildLinks childLinks;
     private final Network.Listener listener;
+    private final DatagramServer datagramServer;
     private final Timer heartbeatTimer;
     private final FeedPongDecoder pongDecoder = new FeedPongDecoder();
     private final BookAgeProbeDecoder probeDecoder = new BookAgeProbeDecoder();
@@ -94,6 +105,11 @@ final class BinaryFeedServer implements Acceptor {
         setAccounts(cluster.getAccounts(AccessProtocol.FEED));
         loop.addAgent(childLinks);
         this.listener = loop.listen(endpoint, CONNECTION_OPTIONS, this);
+        this.datagramServer = new DatagramServer(loop, endpoint, conflator, frames);
+    }
+
+    void collectMetrics(MetricSink sink) {
+        datagramServer.collectMetrics(sink);
     }
 
     /** Tells every client whether this node has all of its upstream, so that they can prefer a node that has. */
@@ -194,7 +210,7 @@ final class BinaryFeedServer implements Acceptor {
     }
 
     /** A connection, which its first message makes a subscriber's session or a child relay's link. */
-    private final class Client implements ConnectionHandler, UpdateSink {
+    private final class Client implements ConnectionHandler, UpdateSink, DatagramSession.Listener {
         private final Connection connection;
         private final String username;
 
@@ -205,6 +221,7 @@ final class BinaryFeedServer implements Acceptor {
         private final FeedQuotas.@Nullable Reservation reservation;
 
         private @Nullable SubscriberSession session;
+        private @Nullable DatagramSession datagrams;
         private @Nullable ChildLink childLink;
         private PartitionSet usedPartitions = PartitionSet.NONE;
         private long heartbeatDueNs;
@@ -239,6 +256,7 @@ final class BinaryFeedServer implements Acceptor {
         @Override
         public void onClose(Connection source, DisconnectReason reason, String message) {
             clients.remove(this);
+            closeDatagrams();
             if (session != null) {
                 session.close();
             } else if (childLink != null) {
@@ -261,7 +279,8 @@ final class BinaryFeedServer implements Acceptor {
 
         @Override
         public void sendConfirmation(long timeNs) {
-            frames.appendConfirmation(timeNs, conflator.getLagMs());
+            frames.appendConfirmation(
+                    timeNs, conflator.getLagMs(), requireNonNull(session).getExtraIntervalMs());
         }
 
         @Override
@@ -286,6 +305,34 @@ final class BinaryFeedServer implements Acceptor {
                 connection.append(new SubscribeRejectedEncoder()).symbol(symbol).reason(reason);
             }
             checkOutputQuota();
+        }
+
+        @Override
+        public void onDatagramSent(long maxHeartbeatDelayNs) {
+            heartbeatDueNs = loop.getNowNs() + Math.min(SUBSCRIBER_HEARTBEAT_NS, maxHeartbeatDelayNs);
+        }
+
+        private void openDatagrams(SubscriberSession target, OpenDatagramsDecoder request) {
+            closeDatagrams();
+            datagrams = datagramServer.openSession(
+                    request, connection.append(new DatagramOfferEncoder()), findPassword(username), target, this);
+            checkOutputQuota();
+        }
+
+        private void startDatagrams(long token) {
+            if (datagrams == null) {
+                throw new ProtocolException("StartDatagrams must follow OpenDatagrams");
+            }
+            datagrams.start(token);
+            connection.append(new DatagramsStartedEncoder());
+            connection.setHeartbeatIntervalNs(FeedConnector.drawIdleHeartbeatIntervalNs(loop));
+        }
+
+        private void closeDatagrams() {
+            if (datagrams != null) {
+                datagrams.close();
+                datagrams = null;
+            }
         }
 
         private void checkInputQuota(SubscriberSession target) {
@@ -323,9 +370,12 @@ final class BinaryFeedServer implements Acceptor {
             if (session != null) {
                 session.runOverdueRound();
             }
-            if (loop.getNowNs() >= heartbeatDueNs
-                    && isResponsive()
-                    && (session == null || !session.trySendConfirmation())) {
+            if (loop.getNowNs() < heartbeatDueNs) {
+                return;
+            }
+            if (datagrams != null && datagrams.isStarted()) {
+                datagrams.sendHeartbeatIfResponsive();
+            } else if (isResponsive() && (session == null || !session.trySendConfirmation())) {
                 connection.appendHeartbeat();
                 postponeHeartbeat();
             }
@@ -372,6 +422,11 @@ final class BinaryFeedServer implements Acceptor {
                     target.getRequests()
                             .unsubscribe(
                                     frame.decode(new UnsubscribeBookDecoder()).symbol());
+                case OpenDatagramsDecoder.TEMPLATE_ID ->
+                    openDatagrams(target, frame.decode(new OpenDatagramsDecoder()));
+                case StartDatagramsDecoder.TEMPLATE_ID ->
+                    startDatagrams(frame.decode(new StartDatagramsDecoder()).token());
+                case StopDatagramsDecoder.TEMPLATE_ID -> closeDatagrams();
                 default -> throw frame.createUnexpectedTypeException();
             }
         }

@@ -74,6 +74,7 @@ public final class RelayNode implements ManagedNode {
     @Override
     public void collectMetrics(MetricSink sink) {
         conflator.collectMetrics(sink);
+        server.collectMetrics(sink);
         for (ParentLink link : links) {
             Endpoint parent = link.findParent();
             if (parent != null) {

@@ -3,7 +3,6 @@ package com.wakefield.wex.marketdata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.Service;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Endpoint;
 import java.util.HashSet;
@@ -96,7 +95,6 @@ class DelayedUpdatesTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 18, message = "the relays used")
     void shouldNotReconnectBecauseOfPacketLossAlone() {
         subscriber = feed.subscribeToAll(0, 1, 100);
         Stream.of("relay-1-0", "relay-1-1")

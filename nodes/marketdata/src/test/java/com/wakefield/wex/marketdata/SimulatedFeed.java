@@ -3,6 +3,7 @@ package com.wakefield.wex.marketdata;
 import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.client.feed.Conflation;
 import com.wakefield.wex.client.feed.FeedOptions;
+import com.wakefield.wex.client.feed.FeedTransport;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.protocol.Symbols;
@@ -25,6 +26,9 @@ final class SimulatedFeed implements AutoCloseable {
 
     /** A test may replace it while the replicas are down. */
     MockPartition partition;
+
+    /** Of the subscribers that start from now on. */
+    FeedTransport transport = FeedTransport.AUTO;
 
     private final MockPartition secondPartition = new MockPartition(List.of(TestClusters.SECOND_PARTITION_LISTING));
     private final Map<String, SimulatedProcess> processes = new LinkedHashMap<>();
@@ -105,10 +109,11 @@ final class SimulatedFeed implements AutoCloseable {
         return new VerifyingSubscriber(
                 this,
                 new FeedOptions(
-                        new FeedTopology(cluster).getEdgeRelays(subscriberIndex),
-                        TestClusters.FEED_CREDENTIALS,
-                        cluster.tradingDay(),
-                        new Conflation(depth, intervalMs)));
+                                new FeedTopology(cluster).getEdgeRelays(subscriberIndex),
+                                TestClusters.FEED_CREDENTIALS,
+                                cluster.tradingDay(),
+                                new Conflation(depth, intervalMs))
+                        .withTransport(transport));
     }
 
     /** Runs with one random order per millisecond. */

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
@@ -31,13 +30,11 @@ class SlowReaderCatchUpTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 416, message = "the longest catch-up in ms")
     void shouldCatchUpWithinTheLimitIfAllRelaysPauseFor600Ms() {
         assertCatchUpWithinLimit(600, CATCH_UP_LIMIT_MS);
     }
 
     @Test
-    @ExpectedFailure(bug = 416, message = "the longest catch-up in ms")
     void shouldCatchUpWithin1400MsIfAllRelaysPauseFor700Ms() {
         assertCatchUpWithinLimit(700, 1_400);
     }

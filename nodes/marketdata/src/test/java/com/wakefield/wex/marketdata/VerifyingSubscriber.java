@@ -22,6 +22,7 @@ final class VerifyingSubscriber implements FeedListener {
     final FeedClient client;
     final List<String> errors = new ArrayList<>();
     final List<String> refusals = new ArrayList<>();
+    final List<Integer> intervalsMs = new ArrayList<>();
     int updateCount;
     int staleCount;
     int markedCount;
@@ -79,6 +80,11 @@ final class VerifyingSubscriber implements FeedListener {
     public void onSubscribeRejected(long symbol, SubscribeRejectReason reason) {
         sequences.remove(symbol);
         errors.add(Symbols.decode(symbol) + ": " + reason);
+    }
+
+    @Override
+    public void onIntervalChange(int intervalMs) {
+        intervalsMs.add(intervalMs);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package com.wakefield.wex.load;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.wakefield.wex.client.feed.FeedTransport;
 import com.wakefield.wex.config.NodeConfig;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -63,6 +64,12 @@ public final class LoadOptions {
             description = "Feed subscribers, as groups in a CSV file.")
     @Nullable
     Path subscriberGroups;
+
+    @Option(
+            names = "--feed-transport",
+            paramLabel = "auto|tcp",
+            description = "How subscribers get their books (default: auto, which is UDP where that works).")
+    FeedTransport feedTransport = FeedTransport.AUTO;
 
     @Option(
             names = "--sessions",

@@ -152,7 +152,14 @@ public final class LoadRun implements AutoCloseable {
                     ? SubscriberGroup.createDefaults(options.subscribers)
                     : SubscriberGroup.readFile(options.subscriberGroups);
             subscribers = SubscriberLoad.start(
-                    config, groups, options.seed, options.output, shard.number() - 1, shard.count());
+                    config,
+                    groups,
+                    options.feedTransport,
+                    options.seed,
+                    options.output,
+                    shard.number() - 1,
+                    shard.count(),
+                    progress);
         }
     }
 

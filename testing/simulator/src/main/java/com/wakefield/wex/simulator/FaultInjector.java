@@ -61,7 +61,7 @@ final class FaultInjector {
             case RESET_CONNECTIONS -> target.getProcess().resetConnections(random.nextDouble(0.2, 1.2));
             case BLOCK_LINKS -> degradeLinks(target, link -> link.setBlocked(true));
             case SLOW_LINKS -> degradeLinks(target, link -> link.setLatencyNs(drawLatencyNs()));
-            case LOSSY_LINKS -> degradeLinks(target, link -> link.setLossProbability(random.nextDouble(0.2)));
+            case LOSSY_LINKS -> degradeLinks(target, this::makeLossy);
             case CLOCK_JUMP -> target.getHost().adjustWallClock(drawClockJumpNs());
             case EMPTY_DISK -> diskFaults.wipeDisk((ClusterNode) target);
             case OLD_DISK -> diskFaults.rollBackDisk((ClusterNode) target);
@@ -228,6 +228,14 @@ final class FaultInjector {
     }
 
     /** Degrades one or both directions of the links between {@code target} and all or some other hosts. */
+    /** Duplication, reordering and a firewall that passes only TCP affect only datagrams. */
+    private void makeLossy(SimulatedLink link) {
+        link.setLossProbability(random.nextDouble(0.2));
+        link.setDuplicationProbability(random.nextDouble(0.2));
+        link.setReorderingProbability(random.nextDouble(0.2));
+        link.setDatagramsBlocked(random.nextInt(4) == 0);
+    }
+
     private void degradeLinks(SupervisedProcess target, Consumer<SimulatedLink> degradation) {
         boolean affectsAllHosts = random.nextBoolean();
         boolean affectsOutput = random.nextInt(3) > 0;

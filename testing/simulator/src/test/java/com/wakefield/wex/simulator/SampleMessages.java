@@ -5,7 +5,7 @@ import static com.wakefield.wex.testsupport.Frames.encode;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.wakefield.wex.client.feed.Book;
-import com.wakefield.wex.client.feed.BookCodec;
+import com.wakefield.wex.client.feed.PackedBookCodec;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Symbols;
@@ -17,8 +17,9 @@ import com.wakefield.wex.protocol.codec.AppendAckEncoder;
 import com.wakefield.wex.protocol.codec.AppendEncoder;
 import com.wakefield.wex.protocol.codec.BookAgeProbeEncoder;
 import com.wakefield.wex.protocol.codec.BookConfirmationEncoder;
-import com.wakefield.wex.protocol.codec.BookUpdateEncoder;
 import com.wakefield.wex.protocol.codec.BooleanType;
+import com.wakefield.wex.protocol.codec.DatagramOfferEncoder;
+import com.wakefield.wex.protocol.codec.DatagramsStartedEncoder;
 import com.wakefield.wex.protocol.codec.FeedPingEncoder;
 import com.wakefield.wex.protocol.codec.FeedPongEncoder;
 import com.wakefield.wex.protocol.codec.FeedStatusEncoder;
@@ -30,10 +31,12 @@ import com.wakefield.wex.protocol.codec.LoginAcceptedEncoder;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.LoginRejectReason;
 import com.wakefield.wex.protocol.codec.LoginRejectedEncoder;
+import com.wakefield.wex.protocol.codec.OpenDatagramsEncoder;
 import com.wakefield.wex.protocol.codec.OpenFeedEncoder;
 import com.wakefield.wex.protocol.codec.OpenLinkEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderRequestEncoder;
+import com.wakefield.wex.protocol.codec.PackedBookEncoder;
 import com.wakefield.wex.protocol.codec.PeerStatusEncoder;
 import com.wakefield.wex.protocol.codec.RegisterSessionEncoder;
 import com.wakefield.wex.protocol.codec.RepairRequestEncoder;
@@ -47,7 +50,9 @@ import com.wakefield.wex.protocol.codec.SegmentRequestEncoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.SnapshotChunkEncoder;
 import com.wakefield.wex.protocol.codec.SnapshotRequestEncoder;
+import com.wakefield.wex.protocol.codec.StartDatagramsEncoder;
 import com.wakefield.wex.protocol.codec.StartLiveReportsEncoder;
+import com.wakefield.wex.protocol.codec.StopDatagramsEncoder;
 import com.wakefield.wex.protocol.codec.StreamOpenedEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeBookEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeRejectedEncoder;
@@ -143,18 +148,20 @@ final class SampleMessages {
         Book book = new Book(SYMBOL);
         book.setLastEvent(1, 1);
         book.getBids().addLevel(RequestGenerator.MID_PRICE, 100, 1);
-        DirectBuffer image = new BookCodec().encodeImage(book);
+        DirectBuffer image = new PackedBookCodec().encodeImage(book);
         return List.of(
                 encode(
                         new FeedStatusEncoder(),
                         status -> status.tradingDay(TRADING_DAY).ready(BooleanType.TRUE)),
                 encode(
-                        new BookUpdateEncoder(),
-                        update -> update.symbol(SYMBOL),
+                        new PackedBookEncoder(),
+                        update -> update.symbol(SYMBOL).timestampNs(1),
                         Arrays.copyOf(image.byteArray(), image.capacity())),
                 encode(new FeedPingEncoder(), ping -> ping.position(1)),
                 encode(new UpdateTimeEncoder(), time -> time.timeNs(1)),
                 encode(new BookConfirmationEncoder(), confirmation -> confirmation.timeNs(1)),
+                encode(new DatagramOfferEncoder(), offer -> offer.sessionId(1)),
+                encode(new DatagramsStartedEncoder(), started -> {}),
                 encode(new SubscribeRejectedEncoder(), rejected -> rejected.symbol(SYMBOL)));
     }
 
@@ -221,7 +228,11 @@ final class SampleMessages {
                 encode(new SubscribeBookEncoder(), subscribe -> subscribe.symbol(SYMBOL)),
                 encode(new FeedPongEncoder(), pong -> pong.position(1)),
                 encode(new BookAgeProbeEncoder(), probe -> probe.timeNs(1)),
-                encode(new UnsubscribeBookEncoder(), unsubscribe -> unsubscribe.symbol(Symbols.ALL)));
+                encode(new UnsubscribeBookEncoder(), unsubscribe -> unsubscribe.symbol(Symbols.ALL)),
+                encode(new OpenDatagramsEncoder(), open -> {}),
+                encode(new StopDatagramsEncoder(), stop -> {}),
+                encode(new OpenDatagramsEncoder(), open -> {}),
+                encode(new StartDatagramsEncoder(), start -> start.token(1)));
     }
 
     private static List<byte[]> createLinkMessages() {

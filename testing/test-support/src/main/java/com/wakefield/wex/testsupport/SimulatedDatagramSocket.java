@@ -11,7 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** A simulated UDP socket. Each datagram has its own delay, so datagrams can overtake each other. */
+/** A simulated UDP socket. A datagram leaves after the CPU time that precedes it in its iteration. */
 final class SimulatedDatagramSocket implements DatagramSocket, SimulatedChannel {
     /** An MTU of 1,500, less the headers of IPv6 and UDP. Longer datagrams are lost. */
     private static final int MAX_DATAGRAM_LENGTH = 1_452;
@@ -75,10 +75,10 @@ final class SimulatedDatagramSocket implements DatagramSocket, SimulatedChannel 
         SimulatedLink link = network.getLink(endpoint.host(), targetEndpoint.host());
         SimulatedProcess sender = simulation.getCurrentProcess();
         int copyCount = bytes.length > MAX_DATAGRAM_LENGTH ? 0 : link.drawDatagramCopyCount(simulation.getRandom());
+        long sendNs = simulation.getNowNs() + (sender == null ? 0 : sender.getCpuTimeNs());
         for (int index = 0; index < copyCount; index++) {
             simulation.schedule(
-                    link.drawDatagramLatencyNs(simulation.getRandom())
-                            + (sender == null ? 0 : sender.getWriteDelayNs()),
+                    link.drawDatagramArrivalNs(simulation.getRandom(), sendNs) - simulation.getNowNs(),
                     () -> network.deliverDatagram(endpoint, targetEndpoint, bytes));
         }
     }

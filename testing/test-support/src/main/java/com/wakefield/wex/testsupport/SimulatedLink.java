@@ -17,6 +17,7 @@ public final class SimulatedLink {
     private boolean blocksDatagrams;
     private double duplicationProbability;
     private double reorderingProbability;
+    private long lastDatagramArrivalNs;
 
     SimulatedLink() {}
 
@@ -91,8 +92,10 @@ public final class SimulatedLink {
         return drawEvent(random, duplicationProbability) ? 2 : 1;
     }
 
-    long drawDatagramLatencyNs(RandomGenerator random) {
-        return drawLatencyNs(random)
+    /** Datagrams arrive in order, except for those that {@link #setReorderingProbability} delays. */
+    long drawDatagramArrivalNs(RandomGenerator random, long sendNs) {
+        lastDatagramArrivalNs = Math.max(lastDatagramArrivalNs, sendNs + drawLatencyNs(random));
+        return lastDatagramArrivalNs
                 + (drawEvent(random, reorderingProbability) ? random.nextLong(MAX_REORDERING_DELAY_NS) : 0);
     }
 

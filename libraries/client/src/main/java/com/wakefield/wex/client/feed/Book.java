@@ -199,6 +199,10 @@ public final class Book implements BookView {
         }
     }
 
+    boolean isFromPresentConnection() {
+        return isFromPresentConnection;
+    }
+
     private long getConfirmedNs(Freshness source) {
         return isFromPresentConnection ? Math.max(ownConfirmedNs, source.getConfirmedNs()) : ownConfirmedNs;
     }

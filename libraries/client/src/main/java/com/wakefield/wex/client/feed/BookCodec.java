@@ -5,8 +5,7 @@ import com.wakefield.wex.protocol.auction.Imbalance;
 import org.agrona.DirectBuffer;
 
 /**
- * Encodes the image of a book; docs/market-data.md defines the format. It is compact because a slow reader's staleness
- * is proportional to the length of its images.
+ * Encodes the image of a book; docs/market-data.md defines the format. {@link PackedBookCodec} has the next version.
  */
 public final class BookCodec {
     /** Version 2 added {@link TradingStatus#HALTED}, and version 3 auctions, price bands and the reasons of halts. */
@@ -19,8 +18,8 @@ public final class BookCodec {
     private static final int RESERVED = 0;
 
     private static final long CHECKSUM_MULTIPLIER = 0x9e37_79b9_7f4a_7c15L;
-    private static final int BID_DIRECTION = -1;
-    private static final int ASK_DIRECTION = 1;
+    static final int BID_DIRECTION = -1;
+    static final int ASK_DIRECTION = 1;
 
     private final VarintCursor cursor = new VarintCursor(MAX_LENGTH);
     private final Book decoded = new Book(0);
@@ -49,11 +48,7 @@ public final class BookCodec {
         cursor.write(book.getTradeCount());
         cursor.write(book.getLastTradePrice());
         cursor.write(book.getLastTradeQuantity());
-        encodeImbalance(book.getImbalance());
-        if (book.getUpperBand() != 0) {
-            cursor.write(book.getLowerBand());
-            cursor.write(book.getUpperBand());
-        }
+        encodeOptionalFields(cursor, book);
         encodeSide(book.getBids(), BID_DIRECTION);
         encodeSide(book.getAsks(), ASK_DIRECTION);
         cursor.write(computeChecksum(book));
@@ -75,10 +70,7 @@ public final class BookCodec {
         long statusWord = cursor.read();
         decoded.setStatusWord(statusWord);
         decoded.setTrades(cursor.read(), cursor.read(), (int) cursor.read(), (int) cursor.read());
-        decodeImbalance(decoded.getImbalance());
-        if (Book.hasBands(statusWord)) {
-            decoded.setBands((int) cursor.read(), (int) cursor.read());
-        }
+        decodeOptionalFields(cursor, statusWord, decoded);
         boolean valid = sequence >= book.getSequence()
                 && reserved == RESERVED
                 && decodeSide(decoded.getBids(), book.getBids().getCapacity(), BID_DIRECTION)
@@ -91,21 +83,31 @@ public final class BookCodec {
         return valid;
     }
 
-    private void encodeImbalance(Imbalance imbalance) {
+    /** Writes the auction's values and the price bands, if the status word names them. */
+    static void encodeOptionalFields(VarintCursor cursor, Book book) {
+        Imbalance imbalance = book.getImbalance();
         if (imbalance.getType() != AuctionType.NONE) {
             cursor.write(imbalance.getPrice());
             cursor.write(imbalance.getPairedQuantity());
             cursor.write(Math.max(0, imbalance.getSurplus()));
             cursor.write(Math.max(0, -imbalance.getSurplus()));
         }
+        if (book.getUpperBand() != 0) {
+            cursor.write(book.getLowerBand());
+            cursor.write(book.getUpperBand());
+        }
     }
 
-    private void decodeImbalance(Imbalance imbalance) {
+    static void decodeOptionalFields(VarintCursor cursor, long statusWord, Book book) {
+        Imbalance imbalance = book.getImbalance();
         if (imbalance.getType() != AuctionType.NONE) {
             int price = (int) cursor.read();
             long pairedQuantity = cursor.read();
             long buySurplus = cursor.read();
             imbalance.set(imbalance.getType(), price, pairedQuantity, buySurplus - cursor.read());
+        }
+        if (Book.hasBands(statusWord)) {
+            book.setBands((int) cursor.read(), (int) cursor.read());
         }
     }
 
@@ -139,7 +141,7 @@ public final class BookCodec {
         return (1L << levelCount) - 1;
     }
 
-    private static long computeChecksum(Book book) {
+    static long computeChecksum(Book book) {
         long hash = mixValue(1, book.getSequence());
         hash = mixValue(hash, book.getTimestampNs());
         hash = mixValue(hash, book.getStatusWord());

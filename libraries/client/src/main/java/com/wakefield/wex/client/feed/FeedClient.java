@@ -1,14 +1,16 @@
 package com.wakefield.wex.client.feed;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.BookConfirmationDecoder;
-import com.wakefield.wex.protocol.codec.BookUpdateDecoder;
+import com.wakefield.wex.protocol.codec.DatagramOfferDecoder;
+import com.wakefield.wex.protocol.codec.DatagramsStartedDecoder;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.OpenFeedEncoder;
+import com.wakefield.wex.protocol.codec.PackedBookDecoder;
 import com.wakefield.wex.protocol.codec.SubscribeBookEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
 import com.wakefield.wex.protocol.codec.SubscribeRejectedDecoder;
@@ -34,26 +36,23 @@ public final class FeedClient implements AutoCloseable {
     /** Up to this many books are all prefetched when a read has an update, because most of them usually follow. */
     private static final int MAX_PREFETCHED_BOOK_COUNT = 32;
 
-    /** After a silence, most books are sent within an interval anyway. The others are requested after this delay. */
-    private static final long RESUME_DELAY_NS = MILLISECONDS.toNanos(250);
-
     /** Bounds the scans of a client whose books expire one after another. */
     private static final long MIN_EXPIRY_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(20);
 
     /** The codec's scratch memory is shared, so that it stays in the CPU cache when a thread has many clients. */
-    private static final ThreadLocal<BookCodec> CODEC = ThreadLocal.withInitial(BookCodec::new);
+    private static final ThreadLocal<PackedBookCodec> CODEC = ThreadLocal.withInitial(PackedBookCodec::new);
 
     private final EventLoop loop;
+    private final FeedOptions options;
     private final Conflation conflation;
     private final Freshness freshness;
     private final FeedListener listener;
     private final RetransmissionAllowance retransmissionAllowance;
     private final FeedConnector connector;
     private final Long2ObjectHashMap<Subscription> subscriptions = new Long2ObjectHashMap<>();
-    private final BookUpdateDecoder updateDecoder = new BookUpdateDecoder();
+    private final PackedBookDecoder updateDecoder = new PackedBookDecoder();
     private final UpdateTimeDecoder updateTimeDecoder = new UpdateTimeDecoder();
     private final BookConfirmationDecoder confirmationDecoder = new BookConfirmationDecoder();
-    private final Timer resumeTimer;
     private final Timer expiryTimer;
 
     /** The books to prefetch, or null after the subscriptions have changed. */
@@ -62,13 +61,19 @@ public final class FeedClient implements AutoCloseable {
     @SuppressWarnings("UnusedVariable") // Storing the sum stops the JIT compiler from removing the loads.
     private long loadedSum;
 
+    private @Nullable DatagramNegotiator datagrams;
+
+    /** Whether a datagram was lost since the last confirmation, so that an update may follow an unseen one. */
+    private boolean hasUnrepairedLoss;
+
+    private int extraIntervalMs;
     private boolean subscribedToAll;
-    private long prefetchedReadNs;
 
     /** No book that the listener knows as current expires before this time. */
     private long nextExpiryNs = Long.MAX_VALUE;
 
     private boolean hasExpiredBooks;
+    private boolean hasSilenceMarks;
 
     private static final class Subscription {
         private final Book book;
@@ -76,6 +81,9 @@ public final class FeedClient implements AutoCloseable {
 
         /** What the listener was last told. */
         private boolean isReportedStale = true;
+
+        /** Whether only a silence of the present connection has marked the book, so that a confirmation clears that. */
+        private boolean isMarkedForSilence;
 
         private boolean isRemoved;
 
@@ -92,12 +100,12 @@ public final class FeedClient implements AutoCloseable {
     /** Starts to connect. Subscriptions can be made at once. */
     public FeedClient(EventLoop loop, FeedOptions options, FeedListener listener) {
         this.loop = loop;
+        this.options = options;
         this.conflation = options.conflation();
         this.freshness = new Freshness(loop.getClock(), conflation);
         this.expiryTimer = loop.createTimer(this::checkExpiryUnlessPaused);
         this.listener = listener;
         this.retransmissionAllowance = new RetransmissionAllowance(conflation, options.failover());
-        this.resumeTimer = loop.createTimer(this::requestStaleBooks);
         this.connector = new FeedConnector(
                 loop,
                 options.servers(),
@@ -158,12 +166,27 @@ public final class FeedClient implements AutoCloseable {
         return connector.isReady();
     }
 
+    /** Returns whether the books come as datagrams at present; see {@link FeedTransport#AUTO}. */
+    public boolean usesDatagrams() {
+        return findReceiver() != null;
+    }
+
+    /** Returns the requested interval, or the longer one that the server has announced for overload or packet loss. */
+    public int getIntervalMs() {
+        return conflation.intervalMs() + extraIntervalMs;
+    }
+
     /**
      * Pauses or resumes reading. The server conflates meanwhile, so the books are soon current again. A pause does not
      * count as the server's silence, but the books age.
      */
     public void setReadEnabled(boolean enabled) {
+        boolean hasChanged = enabled != connector.isReadEnabled();
         connector.setReadEnabled(enabled);
+        DatagramReceiver receiver = findReceiver();
+        if (hasChanged && receiver != null) {
+            receiver.onReadEnabledChange();
+        }
         if (enabled) {
             expiryTimer.schedule(0);
         }
@@ -171,9 +194,20 @@ public final class FeedClient implements AutoCloseable {
 
     @Override
     public void close() {
-        resumeTimer.cancel();
         expiryTimer.dispose();
+        closeDatagrams();
         connector.close();
+    }
+
+    private @Nullable DatagramReceiver findReceiver() {
+        return datagrams == null ? null : datagrams.findReceiver();
+    }
+
+    private void closeDatagrams() {
+        if (datagrams != null) {
+            datagrams.close();
+            datagrams = null;
+        }
     }
 
     private void sendSubscribe(long symbol, long minSequence) {
@@ -187,23 +221,21 @@ public final class FeedClient implements AutoCloseable {
         sendSubscribe(subscription.book.getSymbol(), subscription.book.getSequence());
     }
 
-    private void requestStaleBooks() {
-        subscriptions.values().stream()
-                .filter(subscription -> subscription.book.isMarkedStale())
-                .forEach(this::requestImage);
-    }
-
     private Subscription findOrAddSubscription(long symbol) {
         prefetchedSubscriptions = null;
-        return subscriptions.computeIfAbsent(symbol, added -> new Subscription(added, conflation.depth()));
+        Subscription subscription =
+                subscriptions.computeIfAbsent(symbol, added -> new Subscription(added, conflation.depth()));
+        if (datagrams != null && subscriptions.size() > DatagramNegotiator.MAX_BOOK_COUNT) {
+            datagrams.stopDatagrams();
+        }
+        return subscription;
     }
 
     /** Overlaps the cache misses of the books, which a thread with thousands of clients has on every read. */
-    private void prefetchOncePerRead(Connection connection) {
-        if (prefetchedReadNs == connection.getLastFrameNs() || subscriptions.size() > MAX_PREFETCHED_BOOK_COUNT) {
+    private void prefetchBooks() {
+        if (subscriptions.size() > MAX_PREFETCHED_BOOK_COUNT) {
             return;
         }
-        prefetchedReadNs = connection.getLastFrameNs();
         if (prefetchedSubscriptions == null) {
             prefetchedSubscriptions = subscriptions.values().toArray(Subscription[]::new);
         }
@@ -214,7 +246,7 @@ public final class FeedClient implements AutoCloseable {
     }
 
     private void onUpdate(Frame frame) {
-        BookUpdateDecoder update = frame.decode(updateDecoder);
+        PackedBookDecoder update = frame.decode(updateDecoder);
         Subscription subscription = subscriptions.get(update.symbol());
         if (subscription == null) {
             if (!subscribedToAll) {
@@ -224,11 +256,19 @@ public final class FeedClient implements AutoCloseable {
         }
         Book book = subscription.book;
         reportIfExpired(subscription);
-        long changedSinceNs = update.changedSinceNs() != 0 ? update.changedSinceNs() : book.getTimestampNs();
+        long timestampNs = update.timestampNs();
+        long sentChangedSinceNs = PackedBookCodec.decodeChangedSinceNs(timestampNs, update.changeSpanNs());
+        long changedSinceNs =
+                sentChangedSinceNs != 0 && !hasUnrepairedLoss ? sentChangedSinceNs : book.getTimestampNs();
         if (CODEC.get()
-                .applyUpdate(frame.getBuffer(), frame.getPayloadOffset(update), frame.getPayloadLength(update), book)) {
+                .applyUpdate(
+                        frame.getBuffer(),
+                        frame.getPayloadOffset(update),
+                        frame.getPayloadLength(update),
+                        timestampNs,
+                        book)) {
             subscription.hasImage = true;
-            book.setStale(Booleans.decode(update.stale()));
+            subscription.isMarkedForSilence = false;
             book.onUpdate(freshness);
             reportBook(subscription, changedSinceNs, loop.getNowNs());
         } else {
@@ -243,6 +283,10 @@ public final class FeedClient implements AutoCloseable {
             markStale(subscription);
             subscription.hasImage = false;
             subscription.book.setLastEvent(0, 0);
+            if (usesDatagrams()) {
+                // The current book may have overtaken this message, and been refused.
+                requestImage(subscription);
+            }
         }
         if (subscribedToAll || subscriptions.containsKey(rejected.symbol())) {
             listener.onSubscribeRejected(rejected.symbol(), rejected.reason());
@@ -250,6 +294,7 @@ public final class FeedClient implements AutoCloseable {
     }
 
     private void onUpdateTime(Connection connection, long timeNs) {
+        prefetchBooks();
         long previousConfirmedNs = freshness.getConfirmedNs();
         freshness.onUpdateTime(timeNs, freshness.readClockNs());
         onConfirmedTimeChange(connection, previousConfirmedNs);
@@ -262,22 +307,57 @@ public final class FeedClient implements AutoCloseable {
         }
         long previousConfirmedNs = freshness.getConfirmedNs();
         freshness.onConfirmation(confirmation.timeNs(), confirmation.lagMs(), nowNs);
+        if (hasSilenceMarks) {
+            clearSilenceMarks();
+        }
         if (hasExpiredBooks && nowNs - freshness.getConfirmedNs() <= freshness.getMaxAgeNs()) {
             reportStaleChanges();
         }
         onConfirmedTimeChange(connection, previousConfirmedNs);
+        hasUnrepairedLoss = false;
+        setExtraIntervalMs(confirmation.extraIntervalMs());
+    }
+
+    private void setExtraIntervalMs(int newExtraIntervalMs) {
+        if (extraIntervalMs != newExtraIntervalMs) {
+            extraIntervalMs = newExtraIntervalMs;
+            connector.extendSilenceTimeout(MILLISECONDS.toNanos(extraIntervalMs));
+            listener.onIntervalChange(getIntervalMs());
+        }
     }
 
     private void onConfirmedTimeChange(Connection connection, long previousConfirmedNs) {
         if (freshness.getConfirmedNs() < previousConfirmedNs) {
             scheduleExpiryCheck(freshness.getConfirmedNs() + freshness.getMaxAgeNs());
         }
-        freshness.sendProbeIfOverdue(connection, loop.getNowNs());
+        if (!usesDatagrams()) {
+            freshness.sendProbeIfOverdue(connection, loop.getNowNs());
+        }
         connector.setLagNs(freshness.getLagNs());
+    }
+
+    /** The books are then stale only for their age, which saves an image of each after every silence. */
+    private void clearSilenceMarks() {
+        hasSilenceMarks = false;
+        for (Subscription subscription : subscriptions.values()) {
+            if (subscription.isMarkedForSilence && subscription.book.isFromPresentConnection()) {
+                subscription.isMarkedForSilence = false;
+                subscription.book.setStale(false);
+                hasExpiredBooks = true;
+            }
+        }
+    }
+
+    private void markInterrupted(Subscription subscription) {
+        boolean isMarkedForSilence = subscription.isMarkedForSilence || !subscription.book.isMarkedStale();
+        markStale(subscription);
+        subscription.isMarkedForSilence = isMarkedForSilence;
+        hasSilenceMarks = true;
     }
 
     private void markStale(Subscription subscription) {
         reportIfExpired(subscription);
+        subscription.isMarkedForSilence = false;
         subscription.book.setStale(true);
         if (!subscription.isReportedStale) {
             reportBook(subscription, subscription.book.getTimestampNs(), loop.getNowNs());
@@ -340,7 +420,7 @@ public final class FeedClient implements AutoCloseable {
         }
     }
 
-    private final class ConnectorHandler implements FeedConnector.Handler {
+    private final class ConnectorHandler implements FeedConnector.Handler, DatagramReceiver.Handler {
         private final Set<String> reportedRefusals = new HashSet<>();
 
         @Override
@@ -349,7 +429,7 @@ public final class FeedClient implements AutoCloseable {
             retransmissionAllowance.onNewConnection();
             connection
                     .append(new OpenFeedEncoder())
-                    .formatVersion(BookCodec.FORMAT_VERSION)
+                    .formatVersion(PackedBookCodec.FORMAT_VERSION)
                     .intervalMs(conflation.intervalMs())
                     .depth((short) conflation.depth());
             subscriptions.values().forEach(subscription -> subscription.book.detachFromConnection());
@@ -358,17 +438,60 @@ public final class FeedClient implements AutoCloseable {
             if (subscribedToAll) {
                 sendSubscribe(Symbols.ALL, 0);
             }
+            closeDatagrams();
+            if (options.transport() == FeedTransport.AUTO) {
+                datagrams =
+                        new DatagramNegotiator(loop, options, connection, requireNonNull(connector.findServer()), this);
+            }
+            setExtraIntervalMs(0);
+        }
+
+        @Override
+        public void onClose() {
+            closeDatagrams();
+        }
+
+        @Override
+        public void onDatagram(boolean followsLoss) {
+            if (followsLoss) {
+                hasUnrepairedLoss = true;
+                retransmissionAllowance.onDatagramLoss(loop.getNowNs());
+            }
+            connector.onDatagram();
+        }
+
+        @Override
+        public void onReply() {
+            connector.onDatagramPong();
+        }
+
+        @Override
+        public int getBookCount() {
+            return subscriptions.size();
+        }
+
+        @Override
+        public long getSilenceTimeoutNs() {
+            return options.failover().silenceTimeoutNs() + connector.getSilenceExtensionNs();
+        }
+
+        @Override
+        public boolean isReadEnabled() {
+            return connector.isReadEnabled();
         }
 
         @Override
         public void onInterrupt() {
             // Iterates over a copy, because the listener may subscribe or unsubscribe.
-            List.copyOf(subscriptions.values()).forEach(FeedClient.this::markStale);
+            List.copyOf(subscriptions.values()).forEach(FeedClient.this::markInterrupted);
         }
 
         @Override
-        public long onSilence(long nowNs) {
-            return retransmissionAllowance.onSilence(nowNs);
+        public long onSilence(long nowNs, boolean awaitsPong) {
+            long delayNs = Math.max(
+                    awaitsPong ? 0 : retransmissionAllowance.onSilence(nowNs),
+                    retransmissionAllowance.getDatagramDelayNs(nowNs));
+            return Math.max(0, delayNs - connector.getSilenceExtensionNs());
         }
 
         @Override
@@ -384,7 +507,6 @@ public final class FeedClient implements AutoCloseable {
         @Override
         public void onResume() {
             retransmissionAllowance.onResume();
-            resumeTimer.schedule(RESUME_DELAY_NS);
         }
 
         @Override
@@ -405,17 +527,23 @@ public final class FeedClient implements AutoCloseable {
         @Override
         public void onFrame(Connection connection, Frame frame) {
             switch (frame.getType()) {
-                case BookUpdateDecoder.TEMPLATE_ID -> {
-                    prefetchOncePerRead(connection);
-                    onUpdate(frame);
-                }
+                case PackedBookDecoder.TEMPLATE_ID -> onUpdate(frame);
                 case UpdateTimeDecoder.TEMPLATE_ID ->
                     onUpdateTime(connection, frame.decode(updateTimeDecoder).timeNs());
                 case BookConfirmationDecoder.TEMPLATE_ID ->
                     onConfirmation(connection, frame.decode(confirmationDecoder));
                 case SubscribeRejectedDecoder.TEMPLATE_ID -> onRejected(frame.decode(new SubscribeRejectedDecoder()));
+                case DatagramOfferDecoder.TEMPLATE_ID -> getNegotiator(frame).onOffer(frame);
+                case DatagramsStartedDecoder.TEMPLATE_ID -> getNegotiator(frame).onStarted();
                 default -> throw frame.createUnexpectedTypeException();
             }
+        }
+
+        private DatagramNegotiator getNegotiator(Frame frame) {
+            if (datagrams == null) {
+                throw frame.createUnexpectedTypeException();
+            }
+            return datagrams;
         }
     }
 }

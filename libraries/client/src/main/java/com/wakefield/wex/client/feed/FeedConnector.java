@@ -42,6 +42,9 @@ public final class FeedConnector implements AutoCloseable {
      */
     private static final int SILENCE_CONFIRMATION_COUNT = 20;
 
+    /** Leaves enough of the catch-up limit to fail over from a server that has lengthened the interval. */
+    private static final long MAX_SILENCE_EXTENSION_NS = MILLISECONDS.toNanos(250);
+
     private static final int NO_PARTITION = -1;
 
     /** TCP's handshake, the challenge, and the status. */
@@ -58,8 +61,14 @@ public final class FeedConnector implements AutoCloseable {
         /** The connection has closed, has gone silent, or has been replaced because it was not ready. */
         default void onInterrupt() {}
 
-        /** The connection has gone silent. Returns how long it may take to resume before another server is tried. */
-        default long onSilence(long nowNs) {
+        /** The active connection has closed. */
+        default void onClose() {}
+
+        /**
+         * The connection has gone silent, after a pause of reading if {@code awaitsPong}. Returns how long it may take
+         * to resume before another server is tried.
+         */
+        default long onSilence(long nowNs, boolean awaitsPong) {
             return 0;
         }
 
@@ -99,6 +108,7 @@ public final class FeedConnector implements AutoCloseable {
     private PartitionSet usedPartitions = PartitionSet.NONE;
     private int nextServerIndex;
     private int overdueCheckCount;
+    private long silenceExtensionNs;
     private boolean readEnabled = true;
     private boolean ready;
     private boolean closed;
@@ -123,6 +133,12 @@ public final class FeedConnector implements AutoCloseable {
         this.fastRetryTimer = loop.createTimer(this::retryUnlessConnected);
         this.silenceTimer = loop.createTimer(this::checkSilence);
         attemptTimer.schedule(0);
+    }
+
+    /** Returns a heartbeat interval for either end of a connection whose updates come as datagrams. */
+    public static long drawIdleHeartbeatIntervalNs(EventLoop loop) {
+        long idleTimeoutNs = CONNECTION_OPTIONS.idleTimeoutNs();
+        return loop.getRandom().nextLong(idleTimeoutNs / 4, idleTimeoutNs / 3);
     }
 
     public @Nullable Connection findConnection() {
@@ -191,6 +207,31 @@ public final class FeedConnector implements AutoCloseable {
     /** Returns whether the active connection is one of {@link #tryFallbackServer}. */
     public boolean usesFallbackServer() {
         return active != null && active.isFallback();
+    }
+
+    /** Counts a datagram as input of the active connection. */
+    void onDatagram() {
+        if (active != null) {
+            active.lastDatagramNs = loop.getNowNs();
+            if (active.silent) {
+                checkSilence();
+            }
+        }
+    }
+
+    void onDatagramPong() {
+        if (active != null) {
+            active.awaitsPong = false;
+        }
+    }
+
+    /** The server has announced an interval that is {@code extraIntervalNs} longer, so it may be silent for longer. */
+    void extendSilenceTimeout(long extraIntervalNs) {
+        silenceExtensionNs = Math.min(MAX_SILENCE_EXTENSION_NS, extraIntervalNs);
+    }
+
+    long getSilenceExtensionNs() {
+        return silenceExtensionNs;
     }
 
     boolean isReadEnabled() {
@@ -280,7 +321,10 @@ public final class FeedConnector implements AutoCloseable {
             return;
         }
         long timeoutNs = active.awaitsPong ? failover.getResponseTimeoutNs() : failover.silenceTimeoutNs();
-        long remainingNs = active.connection.getLastFrameNs() + timeoutNs - loop.getNowNs();
+        long remainingNs = Math.max(active.connection.getLastFrameNs(), active.lastDatagramNs)
+                + timeoutNs
+                + silenceExtensionNs
+                - loop.getNowNs();
         overdueCheckCount = remainingNs > 0 ? 0 : overdueCheckCount + 1;
         boolean silent = overdueCheckCount > SILENCE_CONFIRMATION_COUNT;
         silenceTimer.schedule(silent ? HEARTBEAT_POLL_INTERVAL_NS : Math.max(remainingNs, MIN_CHECK_INTERVAL_NS));
@@ -288,7 +332,7 @@ public final class FeedConnector implements AutoCloseable {
             active.silent = silent;
             if (silent) {
                 long nowNs = loop.getNowNs();
-                active.resumeDeadlineNs = active.awaitsPong ? nowNs : nowNs + handler.onSilence(nowNs);
+                active.resumeDeadlineNs = nowNs + handler.onSilence(nowNs, active.awaitsPong);
                 // Earlier attempts only probed for a better server, and say nothing about this outage.
                 schedule.onOutageEnd();
                 handler.onInterrupt();
@@ -339,6 +383,7 @@ public final class FeedConnector implements AutoCloseable {
         private boolean hasLocalOutage;
         private boolean silent;
         private boolean awaitsPong;
+        private long lastDatagramNs = Long.MIN_VALUE;
         private long resumeDeadlineNs;
         private long roundTripNs;
         private long serverLagNs;
@@ -377,6 +422,7 @@ public final class FeedConnector implements AutoCloseable {
             if (this == active) {
                 active = null;
                 schedule.onOutageEnd();
+                handler.onClose();
                 handler.onInterrupt();
             } else if (this == candidate) {
                 candidate = null;

@@ -23,6 +23,9 @@ public interface FeedListener {
      */
     default void onSubscribeRejected(long symbol, SubscribeRejectReason reason) {}
 
+    /** The result of {@link FeedClient#getIntervalMs} has changed. */
+    default void onIntervalChange(int intervalMs) {}
+
     /** The result of {@link FeedClient#isReady} has changed. */
     default void onReadyChange(boolean ready) {}
 

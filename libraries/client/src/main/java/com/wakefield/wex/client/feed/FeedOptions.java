@@ -16,7 +16,8 @@ public record FeedOptions(
         Credentials credentials,
         int tradingDay,
         Conflation conflation,
-        FailoverOptions failover) {
+        FailoverOptions failover,
+        FeedTransport transport) {
     public FeedOptions {
         if (servers.isEmpty()) {
             throw new IllegalArgumentException("servers is empty");
@@ -26,5 +27,18 @@ public record FeedOptions(
 
     public FeedOptions(List<Endpoint> servers, Credentials credentials, int tradingDay, Conflation conflation) {
         this(servers, credentials, tradingDay, conflation, FailoverOptions.DEFAULTS);
+    }
+
+    public FeedOptions(
+            List<Endpoint> servers,
+            Credentials credentials,
+            int tradingDay,
+            Conflation conflation,
+            FailoverOptions failover) {
+        this(servers, credentials, tradingDay, conflation, failover, FeedTransport.AUTO);
+    }
+
+    public FeedOptions withTransport(FeedTransport newTransport) {
+        return new FeedOptions(servers, credentials, tradingDay, conflation, failover, newTransport);
     }
 }

@@ -16,8 +16,12 @@ final class RetransmissionAllowance {
     /** Another silence within this time indicates a lossy network. */
     private static final long LOSS_WINDOW_NS = SECONDS.toNanos(10);
 
+    /** Datagrams show each loss, so a path that has had one within this time is known to be lossy. */
+    private static final long DATAGRAM_LOSS_WINDOW_NS = SECONDS.toNanos(60);
+
     private final boolean singleLossCausesSilence;
     private long lossWindowEndNs = Long.MIN_VALUE;
+    private long datagramLossWindowEndNs = Long.MIN_VALUE;
     private int resumeCount;
     private boolean hasLostPacket;
 
@@ -51,6 +55,15 @@ final class RetransmissionAllowance {
 
     void onPacketLoss() {
         hasLostPacket = true;
+    }
+
+    void onDatagramLoss(long nowNs) {
+        datagramLossWindowEndNs = nowNs + DATAGRAM_LOSS_WINDOW_NS;
+    }
+
+    /** Returns the least delay before a connection attempt, in which lost datagrams can be requested again. */
+    long getDatagramDelayNs(long nowNs) {
+        return nowNs < datagramLossWindowEndNs ? RETRANSMISSION_DELAY_NS : 0;
     }
 
     /** Packet loss is the network's, so its count carries over to another server. */

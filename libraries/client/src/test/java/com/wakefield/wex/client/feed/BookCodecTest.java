@@ -11,17 +11,15 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class BookCodecTest {
-    private final BookCodec encoder = new BookCodec();
-    private final BookCodec decoder = new BookCodec();
     private final SplittableRandom random = new SplittableRandom(1);
-    private final Book received = new Book(1);
+    final Book received = new Book(1);
 
     @Test
     void shouldRebuildEveryBookFromItsImage() {
         for (int sequence = 1; sequence < 2_000; sequence++) {
             Book expected = createRandomBook(sequence);
 
-            assertThat(applyUpdate(encoder.encodeImage(expected))).isTrue();
+            assertThat(applyUpdate(encodeImage(expected))).isTrue();
 
             assertThat(received).hasToString(expected.toString());
         }
@@ -37,7 +35,7 @@ class BookCodecTest {
             expected.getAsks().addLevel(1 + level * 222_222_211, Long.MAX_VALUE, Integer.MAX_VALUE);
         }
 
-        assertThat(applyUpdate(encoder.encodeImage(expected))).isTrue();
+        assertThat(applyUpdate(encodeImage(expected))).isTrue();
 
         assertThat(received).hasToString(expected.toString());
     }
@@ -46,7 +44,7 @@ class BookCodecTest {
     void shouldRefuseEveryFlippedBitAndEveryTruncation() {
         Book base = createRandomBook(1);
         received.copyFrom(base);
-        DirectBuffer update = encoder.encodeImage(createRandomBook(2));
+        DirectBuffer update = encodeImage(createRandomBook(2));
 
         for (int bitIndex = 0; bitIndex < update.capacity() * Byte.SIZE; bitIndex++) {
             byte[] damaged = Arrays.copyOf(update.byteArray(), update.capacity());
@@ -65,11 +63,15 @@ class BookCodecTest {
     void shouldRefuseAnOlderImage() {
         received.copyFrom(createRandomBook(5));
 
-        assertThat(applyUpdate(encoder.encodeImage(createRandomBook(4)))).isFalse();
+        assertThat(applyUpdate(encodeImage(createRandomBook(4)))).isFalse();
     }
 
-    private boolean applyUpdate(DirectBuffer update) {
-        return decoder.applyUpdate(update, 0, update.capacity(), received);
+    DirectBuffer encodeImage(Book book) {
+        return new BookCodec().encodeImage(book);
+    }
+
+    boolean applyUpdate(DirectBuffer update) {
+        return new BookCodec().applyUpdate(update, 0, update.capacity(), received);
     }
 
     private Book createRandomBook(long sequence) {

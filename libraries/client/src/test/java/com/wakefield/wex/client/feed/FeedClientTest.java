@@ -7,10 +7,10 @@ import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.BookAgeProbeDecoder;
-import com.wakefield.wex.protocol.codec.BookUpdateEncoder;
 import com.wakefield.wex.protocol.codec.BooleanType;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.FeedStatusEncoder;
+import com.wakefield.wex.protocol.codec.PackedBookEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeBookDecoder;
 import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
 import com.wakefield.wex.protocol.codec.SubscribeRejectedEncoder;
@@ -93,14 +93,13 @@ class FeedClientTest implements Acceptor, ConnectionHandler {
         Book book = new Book(symbol);
         book.setLastEvent(sequence, 1);
         book.getBids().addLevel(price, MarketRules.MAX_QUANTITY, 1);
-        DirectBuffer image = new BookCodec().encodeImage(book);
+        DirectBuffer image = new PackedBookCodec().encodeImage(book);
         image.byteArray()[image.capacity() / 2] ^= (byte) flippedBits;
         server.execute(() -> connection.append(new UpdateTimeEncoder()).timeNs(probeTimeNs));
         server.execute(() -> connection
-                .append(new BookUpdateEncoder(), image, 0, image.capacity())
+                .append(new PackedBookEncoder(), image, 0, image.capacity())
                 .symbol(symbol)
-                .changedSinceNs(0)
-                .stale(BooleanType.FALSE));
+                .timestampNs(book.getTimestampNs()));
         simulation.runFor(Duration.ofMillis(10));
     }
 

@@ -56,13 +56,8 @@ public final class DatagramBuffer {
 
     /** Discards the contents, and appends the first message of a new datagram. */
     public <T extends MessageEncoderFlyweight> T startDatagram(T encoder) {
-        return startDatagram(encoder, 0);
-    }
-
-    /** Like {@link #startDatagram}, with a payload of zeros that makes the datagram {@value #MAX_LENGTH} bytes long. */
-    public <T extends MessageEncoderFlyweight> T startPaddedDatagram(T encoder) {
-        buffer.setMemory(0, MAX_LENGTH, (byte) 0);
-        return startDatagram(encoder, MAX_LENGTH - TAG_LENGTH - Frame.HEADER_LENGTH - encoder.sbeBlockLength());
+        framesLength = Frame.HEADER_LENGTH + encoder.sbeBlockLength();
+        return Frame.encode(encoder, buffer, 0, 0);
     }
 
     /** Appends encoded frames, which must leave room for the tag. */
@@ -84,11 +79,6 @@ public final class DatagramBuffer {
         readOffset = 0;
         framesLength = byteBuffer.position() - TAG_LENGTH;
         return source;
-    }
-
-    /** Returns whether the received datagram has the length of {@link #startPaddedDatagram}. */
-    public boolean hasMaxLength() {
-        return framesLength + TAG_LENGTH == MAX_LENGTH;
     }
 
     /** Returns whether the received datagram has the tag of {@code key}. The comparison takes constant time. */
@@ -123,11 +113,6 @@ public final class DatagramBuffer {
         frame.wrap(buffer, readOffset);
         readOffset += length;
         return frame;
-    }
-
-    private <T extends MessageEncoderFlyweight> T startDatagram(T encoder, int payloadLength) {
-        framesLength = Frame.HEADER_LENGTH + encoder.sbeBlockLength() + payloadLength;
-        return Frame.encode(encoder, buffer, 0, payloadLength);
     }
 
     private void computeDigest(SecretKey key) {

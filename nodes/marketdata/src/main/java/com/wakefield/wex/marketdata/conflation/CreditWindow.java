@@ -17,7 +17,16 @@ public final class CreditWindow {
     /** After a failover a relay needs an image of every book, which takes many round trips from the minimum. */
     private static final int INITIAL_RELAY_BYTES = 256 * 1024;
 
+    private static final int MIN_DATAGRAM_BYTES = 512;
+
+    /** With the overdraft, this fits a default UDP receive buffer, and the 64 datagrams of an acknowledgement. */
+    private static final int MAX_DATAGRAM_BYTES = 48 * 1024;
+
     private static final double DECAY_TIME_NS = 200e6;
+
+    /** About 170 ms of unread updates, which keeps a reader busy that reads ten times a second. */
+    private static final double DATAGRAM_DECAY_TIME_NS = 120e6;
+
     private static final double NO_BACKLOG_DECAY_TIME_NS = 280e6;
 
     /** A ping that takes longer to be echoed has waited behind unread updates. */
@@ -33,6 +42,7 @@ public final class CreditWindow {
     private long lastPongIntervalNs;
     private boolean backlogged = true;
     private boolean wasBacklogged;
+    private boolean usesDatagrams;
 
     /** Creates the window of a child relay. */
     public CreditWindow() {
@@ -46,7 +56,7 @@ public final class CreditWindow {
     }
 
     public boolean hasCredit() {
-        return sentPosition - acknowledgedPosition < windowBytes;
+        return sentPosition - acknowledgedPosition < (allowsOverdraft() ? windowBytes * 3 / 2 : windowBytes);
     }
 
     public void consumeCredit(int length) {
@@ -64,6 +74,16 @@ public final class CreditWindow {
         return pingPosition;
     }
 
+    void setUsesDatagrams(boolean usesDatagrams) {
+        this.usesDatagrams = usesDatagrams;
+        windowBytes = Math.min(windowBytes, getMaxBytes());
+    }
+
+    /** Returns whether a subscriber that answers promptly has not answered, so that a datagram is probably lost. */
+    boolean isPingLost(long nowNs) {
+        return allowsOverdraft() && pingPosition > acknowledgedPosition && nowNs - lastPingNs > BACKLOG_ROUND_TRIP_NS;
+    }
+
     /** Returns whether the last two pongs showed a backlog. A single one may follow a mere pause. */
     boolean isReadingSlowly() {
         return backlogged && wasBacklogged && lastPongIntervalNs > BACKLOG_ROUND_TRIP_NS;
@@ -79,13 +99,24 @@ public final class CreditWindow {
         if (position > acknowledgedPosition && position <= pingPosition) {
             wasBacklogged = backlogged;
             backlogged = position < pingPosition || nowNs - lastPingNs > BACKLOG_ROUND_TRIP_NS;
-            double decayTimeNs = backlogged ? DECAY_TIME_NS : noBacklogDecayTimeNs;
+            double decayTimeNs =
+                    backlogged ? (usesDatagrams ? DATAGRAM_DECAY_TIME_NS : DECAY_TIME_NS) : noBacklogDecayTimeNs;
             long decayedBytes = (long) (windowBytes * StrictMath.exp((lastPongNs - nowNs) / decayTimeNs));
-            windowBytes =
-                    (int) Math.max(MIN_BYTES, Math.min(MAX_BYTES, decayedBytes + position - acknowledgedPosition));
+            windowBytes = (int) Math.max(
+                    usesDatagrams ? MIN_DATAGRAM_BYTES : MIN_BYTES,
+                    Math.min(getMaxBytes(), decayedBytes + position - acknowledgedPosition));
             acknowledgedPosition = position;
             lastPongIntervalNs = nowNs - lastPongNs;
             lastPongNs = nowNs;
         }
+    }
+
+    /** Half a window more keeps the updates flowing until a lost ping or pong has been repeated. */
+    private boolean allowsOverdraft() {
+        return usesDatagrams && !backlogged && !wasBacklogged;
+    }
+
+    private int getMaxBytes() {
+        return usesDatagrams ? MAX_DATAGRAM_BYTES : MAX_BYTES;
     }
 }

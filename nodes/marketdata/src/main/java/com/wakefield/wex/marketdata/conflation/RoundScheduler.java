@@ -2,6 +2,7 @@ package com.wakefield.wex.marketdata.conflation;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
@@ -31,6 +32,9 @@ final class RoundScheduler {
     /** A session's write costs about as much as this many subscriptions. */
     private static final int SESSION_COST = 16;
 
+    /** The step of {@link #getDelayMs}, so that ordinary jitter is not reported. */
+    private static final int DELAY_RESOLUTION_MS = 50;
+
     private final EventLoop loop;
     private final Map<Schedule, Group> groups = new HashMap<>();
     private final ArrayDeque<Group> idleGroups = new ArrayDeque<>();
@@ -41,6 +45,8 @@ final class RoundScheduler {
     private final Timer roundTimer;
     private long addedSessionCount;
     private long behindUntilNs = Long.MIN_VALUE;
+    private int delayMs;
+    private long delayExpiryNs = Long.MIN_VALUE;
 
     private record Schedule(int intervalMs, long phaseMs) {}
 
@@ -68,6 +74,19 @@ final class RoundScheduler {
 
     boolean isBehind() {
         return loop.getNowNs() < behindUntilNs;
+    }
+
+    /** Returns the longest that a round has recently waited behind others, which lengthens its interval. */
+    int getDelayMs() {
+        return loop.getNowNs() < delayExpiryNs ? delayMs : 0;
+    }
+
+    private void recordDelay(long delayNs) {
+        int roundedDelayMs = (int) NANOSECONDS.toMillis(delayNs) / DELAY_RESOLUTION_MS * DELAY_RESOLUTION_MS;
+        if (roundedDelayMs >= getDelayMs()) {
+            delayMs = roundedDelayMs;
+            delayExpiryNs = loop.getNowNs() + BEHIND_HOLD_NS;
+        }
     }
 
     /** Bounds the work per event loop iteration, so that a node that is behind still reads new books in between. */
@@ -151,6 +170,7 @@ final class RoundScheduler {
         private final List<SubscriberSession> sessions = new ArrayList<>();
         private int remainingSessionCount;
         private int nextSessionIndex;
+        private long dueNs;
 
         @SuppressWarnings("UnusedVariable") // Storing the sum stops the JIT compiler from removing the loads.
         private long loadedSum;
@@ -180,6 +200,7 @@ final class RoundScheduler {
 
         private void onDue() {
             if (!isOverdue()) {
+                dueNs = loop.getNowNs();
                 dueGroupsByUsername
                         .computeIfAbsent(username, unused -> new ArrayDeque<>())
                         .add(this);
@@ -193,6 +214,7 @@ final class RoundScheduler {
                 return 0;
             }
             group.onRoundStart();
+            recordDelay(loop.getNowNs() - dueNs);
             int count = 0;
             int cost = 0;
             for (; count < remainingSessionCount && cost < MAX_COST_PER_ITERATION; count++) {
@@ -205,6 +227,8 @@ final class RoundScheduler {
                 nextSessionIndex %= sessions.size();
                 sessions.get(nextSessionIndex++).onRoundDue();
             }
+            // A round that is always extended before it ends would otherwise add up all of its waits.
+            dueNs = loop.getNowNs();
             return cost;
         }
     }

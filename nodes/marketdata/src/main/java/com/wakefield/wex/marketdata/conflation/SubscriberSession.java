@@ -34,8 +34,9 @@ public final class SubscriberSession {
     private final BookTopics topics;
     private final UpdateBatch batch;
     private final EncodingCache encodings;
-    private final UpdateSink sink;
+    private final UpdateSink connectionSink;
     private final int depth;
+    private final int intervalMs;
     private final boolean defersBacklog;
     private final Timer imageTimer;
     private final Timer sequenceTimer;
@@ -46,6 +47,12 @@ public final class SubscriberSession {
     private final ProbeEcho echo = new ProbeEcho();
     /** Null after the subscriptions have changed. */
     private @Nullable PartitionSet partitions;
+
+    private UpdateSink sink;
+    private int lossDelayMs;
+
+    /** Whether books were lost and have not all been sent again. Until then no confirmation holds. */
+    private boolean awaitsRepair;
 
     private int nextRow;
     private int roundRemainingCount;
@@ -73,7 +80,9 @@ public final class SubscriberSession {
         this.topics = conflator.getTopics();
         this.batch = conflator.getBatch();
         this.encodings = encodings;
+        this.connectionSink = sink;
         this.sink = sink;
+        this.intervalMs = conflation.intervalMs();
         this.depth = conflation.depth();
         this.defersBacklog = conflation.intervalMs() <= MAX_DEFERRAL_MS;
         this.window = new CreditWindow(conflation.intervalMs());
@@ -101,6 +110,61 @@ public final class SubscriberSession {
         }
     }
 
+    /** Sends the updates to {@code datagramSink} from now on. */
+    public void startDatagrams(UpdateSink datagramSink) {
+        sink = datagramSink;
+        window.setUsesDatagrams(true);
+    }
+
+    /** Returns to the connection, and sends the unacknowledged books again. */
+    public void stopDatagrams() {
+        sink = connectionSink;
+        window.setUsesDatagrams(false);
+        lossDelayMs = 0;
+        acknowledgeDatagrams(Long.MAX_VALUE, 0);
+        sendPing();
+        sink.flush();
+    }
+
+    /**
+     * Sends the current book in place of each last one that was lost, and returns whether any has yet to be sent. The
+     * parameters are those of a DatagramAck.
+     */
+    public boolean acknowledgeDatagrams(long highestSequence, long receivedMask) {
+        if (subscriptions.acknowledgeDatagrams(highestSequence, receivedMask)) {
+            awaitsRepair = true;
+            scheduleImageScan();
+        }
+        return awaitsRepair;
+    }
+
+    /** Returns the {@code requiredMask} of the BookDatagram {@code sequence}, or 0 if it needs more than 64 bits. */
+    public long computeRequiredMask(long sequence) {
+        return subscriptions.computeRequiredMask(sequence);
+    }
+
+    /** Skips rounds, so that the interval is the greatest multiple of the requested one up to {@code maxIntervalMs}. */
+    public void lengthenInterval(int maxIntervalMs) {
+        lossDelayMs = Math.max(0, maxIntervalMs - maxIntervalMs % Math.max(1, intervalMs) - intervalMs);
+    }
+
+    /** Returns the requested interval plus {@link #getExtraIntervalMs}. */
+    public int getIntervalMs() {
+        return intervalMs + getExtraIntervalMs();
+    }
+
+    /** Returns how much overload and packet loss lengthen the interval. */
+    public int getExtraIntervalMs() {
+        return Math.min(
+                Conflation.MAX_INTERVAL_MS,
+                lossDelayMs + conflator.getScheduler().getDelayMs());
+    }
+
+    /** Passes a ping to the sink, whether or not credit needs one. */
+    public void sendPing() {
+        sink.sendPing(window.startPing(loop.getNowNs()));
+    }
+
     /** Starts or continues the confirmations. {@code timeNs} was the subscriber's time when it sent the probe. */
     public void onProbe(long timeNs) {
         echo.onProbe(timeNs, loop.getClock().getMonotonicNs());
@@ -114,7 +178,7 @@ public final class SubscriberSession {
                 echo.confirmBooks(confirmedNs);
             }
         }
-        if (!echo.hasConfirmation()) {
+        if (!echo.hasConfirmation() || awaitsRepair) {
             return false;
         }
         sink.sendConfirmation(echo.takeConfirmation());
@@ -201,7 +265,9 @@ public final class SubscriberSession {
         boolean postponed = window.isReadingSlowly()
                 && conflator.getScheduler().isBehind()
                 && loop.getNowNs() - lastRoundNs < MIN_SLOW_ROUND_SPACING_NS;
-        if (ranRoundEarly || postponed) {
+        boolean skipped =
+                lossDelayMs > 0 && loop.getNowNs() - lastRoundNs < MILLISECONDS.toNanos(lossDelayMs + intervalMs / 2);
+        if (ranRoundEarly || postponed || skipped) {
             ranRoundEarly = false;
             conflator.getScheduler().scheduleRounds();
         } else {
@@ -253,8 +319,11 @@ public final class SubscriberSession {
         }
         echo.continuePass(sourceConfirmedNs, unvisitedCount - roundRemainingCount);
         // Without a book, the confirmation waits for the heartbeat's packet.
-        if (hasSentBook && echo.hasNewConfirmation()) {
+        if (hasSentBook && echo.hasNewConfirmation() && !awaitsRepair) {
             sink.sendConfirmation(echo.takeConfirmation());
+        }
+        if (hasSentBook && window.isPingLost(loop.getNowNs())) {
+            sendPing();
         }
         sink.flush();
     }
@@ -289,6 +358,7 @@ public final class SubscriberSession {
             sendBatch();
         }
         imageScanDue = !window.hasCredit();
+        awaitsRepair &= imageScanDue;
     }
 
     private void addImageOrWait(int row) {
@@ -355,6 +425,9 @@ public final class SubscriberSession {
             }
             hasSentBook = true;
             sink.sendBook(encodedBook, batch.changedSinceNs[index]);
+            if (sink != connectionSink) {
+                subscriptions.setDatagramSequence(batch.rows[index], sink.getDatagramSequence());
+            }
             sendPingIfDue();
         }
         return index;
@@ -381,7 +454,7 @@ public final class SubscriberSession {
 
     private void sendPingIfDue() {
         if (window.isPingDue()) {
-            sink.sendPing(window.startPing(loop.getNowNs()));
+            sendPing();
         }
     }
 }

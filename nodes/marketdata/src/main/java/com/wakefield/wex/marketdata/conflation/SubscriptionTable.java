@@ -13,6 +13,10 @@ final class SubscriptionTable {
     private int[] topicIndexes = new int[INITIAL_CAPACITY];
     private long[] sentVersions = new long[INITIAL_CAPACITY];
     private long[] minSequences = new long[INITIAL_CAPACITY];
+
+    /** The unacknowledged datagram that has the row's last book, or 0. */
+    private long[] datagramSequences = new long[INITIAL_CAPACITY];
+
     private int rowCount;
 
     int getRowCount() {
@@ -35,6 +39,41 @@ final class SubscriptionTable {
         sentVersions[row] = version;
     }
 
+    void setDatagramSequence(int row, long sequence) {
+        datagramSequences[row] = sequence;
+    }
+
+    /** See {@link SubscriberSession#computeRequiredMask}. */
+    long computeRequiredMask(long sequence) {
+        long mask = 1;
+        for (int row = 0; row < rowCount; row++) {
+            if (datagramSequences[row] != 0) {
+                long distance = sequence - datagramSequences[row];
+                if (distance >= Long.SIZE) {
+                    return 0;
+                }
+                mask |= 1L << distance;
+            }
+        }
+        return mask;
+    }
+
+    /** Requires an image of each row whose last book was in a lost datagram, and returns whether there was one. */
+    boolean acknowledgeDatagrams(long highestSequence, long receivedMask) {
+        boolean hasLostBook = false;
+        for (int row = 0; row < rowCount; row++) {
+            long distance = highestSequence - datagramSequences[row];
+            if (datagramSequences[row] != 0 && distance >= 0) {
+                datagramSequences[row] = 0;
+                if (distance >= Long.SIZE || (receivedMask & (1L << distance)) == 0) {
+                    sentVersions[row] = BookTopics.NO_VERSION;
+                    hasLostBook = true;
+                }
+            }
+        }
+        return hasLostBook;
+    }
+
     /** Images below this symbol sequence are withheld, because the subscriber got a newer one from another server. */
     long getMinSequence(int row) {
         return minSequences[row];
@@ -51,6 +90,7 @@ final class SubscriptionTable {
             setCapacity(2 * rowCount);
         }
         topicIndexes[rowCount] = topicIndex;
+        datagramSequences[rowCount] = 0;
         rowsByTopic.put(topicIndex, rowCount);
         return rowCount++;
     }
@@ -63,6 +103,7 @@ final class SubscriptionTable {
         topicIndexes[row] = topicIndexes[rowCount];
         sentVersions[row] = sentVersions[rowCount];
         minSequences[row] = minSequences[rowCount];
+        datagramSequences[row] = datagramSequences[rowCount];
         // The quota counts rows, so memory must follow them.
         if (rowCount >= INITIAL_CAPACITY && rowCount < topicIndexes.length / 4) {
             setCapacity(2 * rowCount);
@@ -74,5 +115,6 @@ final class SubscriptionTable {
         topicIndexes = Arrays.copyOf(topicIndexes, capacity);
         sentVersions = Arrays.copyOf(sentVersions, capacity);
         minSequences = Arrays.copyOf(minSequences, capacity);
+        datagramSequences = Arrays.copyOf(datagramSequences, capacity);
     }
 }

@@ -8,6 +8,11 @@ public interface UpdateSink {
     /** Sends a result of the session's {@link EncodingCache}, which is valid only during the call. */
     void sendBook(DirectBuffer encodedBook, long changedSinceNs);
 
+    /** Returns the sequence of the datagram that carries the last book, or 0 if the transport loses nothing. */
+    default long getDatagramSequence() {
+        return 0;
+    }
+
     /** States the time, on the subscriber's clock, up to which the following books are current. */
     default void sendUpdateTime(long timeNs) {}
 

@@ -40,9 +40,14 @@ public final class FeedJson {
         return encodeMessage("heartbeat", json -> {});
     }
 
-    static byte[] encodeConfirmation(long timeNs) {
+    static byte[] encodeConfirmation(long timeNs, int extraIntervalMs) {
         long timeMs = Math.floorDiv(timeNs, MILLISECONDS.toNanos(1));
-        return encodeMessage("confirmation", json -> json.writeNumberField("time_ms", timeMs));
+        return encodeMessage("confirmation", json -> {
+            json.writeNumberField("time_ms", timeMs);
+            if (extraIntervalMs > 0) {
+                json.writeNumberField("extra_interval_ms", extraIntervalMs);
+            }
+        });
     }
 
     static byte[] encodeMove() {

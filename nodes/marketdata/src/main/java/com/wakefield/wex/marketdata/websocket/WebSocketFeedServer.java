@@ -1,6 +1,7 @@
 package com.wakefield.wex.marketdata.websocket;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -241,7 +242,8 @@ public final class WebSocketFeedServer {
 
         @Override
         public void sendConfirmation(long timeNs) {
-            connection.sendText(FeedJson.encodeConfirmation(timeNs));
+            connection.sendText(
+                    FeedJson.encodeConfirmation(timeNs, requireNonNull(session).getExtraIntervalMs()));
         }
 
         @Override

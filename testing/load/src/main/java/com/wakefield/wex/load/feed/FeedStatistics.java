@@ -19,6 +19,7 @@ final class FeedStatistics {
     final Histogram stalenessUs = new Histogram(SIGNIFICANT_DIGITS);
     final Histogram ageUs = new Histogram(SIGNIFICANT_DIGITS);
     int subscriberCount;
+    int datagramSubscriberCount;
     long updateCount;
     long staleNoticeCount;
     long connectionErrorCount;
@@ -51,6 +52,7 @@ final class FeedStatistics {
         ageUs.add(other.ageUs);
         unreadNs = Math.max(unreadNs, other.unreadNs);
         subscriberCount += other.subscriberCount;
+        datagramSubscriberCount += other.datagramSubscriberCount;
         updateCount += other.updateCount;
         staleNoticeCount += other.staleNoticeCount;
         connectionErrorCount += other.connectionErrorCount;

@@ -29,12 +29,14 @@ public record FeedSummary(
     /**
      * The measures of one {@link SubscriberGroup}.
      *
+     * @param datagramSubscribers those whose books came as datagrams at the end of the run
      * @param ageMs the client library's age of each book as it was delivered, during the peak
      * @param unreadMs the longest total time for which one of the group's threads left sockets unread
      */
     public record Group(
             String name,
             int subscribers,
+            int datagramSubscribers,
             Staleness stalenessMs,
             @Nullable Staleness ageMs,
             long unreadMs,
@@ -83,6 +85,7 @@ public record FeedSummary(
             groups.add(new Group(
                     group.name(),
                     statistics.subscriberCount,
+                    statistics.datagramSubscriberCount,
                     Staleness.of(statistics.stalenessUs),
                     Staleness.of(statistics.ageUs),
                     NANOSECONDS.toMillis(statistics.unreadNs),

@@ -95,6 +95,7 @@ final class LoadSubscriber implements FeedListener {
         finalBooks = findBooks()
                 .map(book -> new Book(book.getSymbol()).copyFrom(book))
                 .toList();
+        statistics.datagramSubscriberCount += client.usesDatagrams() ? 1 : 0;
         client.close();
     }
 

@@ -5,12 +5,15 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.wakefield.wex.checker.history.History;
 import com.wakefield.wex.client.feed.Book;
+import com.wakefield.wex.client.feed.FeedTransport;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.server.cpu.CpuAffinity;
+import com.wakefield.wex.transport.DescriptorBudget;
 import com.wakefield.wex.transport.system.SystemClock;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -25,6 +28,9 @@ import org.agrona.CloseHelper;
 /** The market-data subscribers of a load run. Its methods may be called from any one thread at a time. */
 public final class SubscriberLoad implements AutoCloseable {
     private static final int MAX_SUBSCRIBERS_PER_THREAD = 3_000;
+
+    /** For the order sessions, and for subscribers that are failing over. */
+    private static final int RESERVED_SOCKET_COUNT = 1_500;
 
     /** The promised second of catch-up, and a margin so that the checker sees every deadline pass. */
     private static final long FINAL_CATCH_UP_NS = MILLISECONDS.toNanos(1_200);
@@ -42,11 +48,17 @@ public final class SubscriberLoad implements AutoCloseable {
     public static SubscriberLoad start(
             ClusterConfig cluster,
             List<SubscriberGroup> groups,
+            FeedTransport transport,
             long seed,
             Path outputDirectory,
             int shardIndex,
-            int shardCount)
+            int shardCount,
+            PrintWriter progress)
             throws IOException {
+        int shardSubscriberCount =
+                groups.stream().mapToInt(SubscriberGroup::count).sum() / shardCount;
+        double datagramShare =
+                transport == FeedTransport.TCP ? 0 : computeDatagramShare(shardSubscriberCount, progress);
         SubscriberLoad load = new SubscriberLoad();
         try {
             for (List<SubscriberPlan> groupPlans : drawPlans(cluster.listings(), groups, seed)) {
@@ -57,7 +69,7 @@ public final class SubscriberLoad implements AutoCloseable {
                 for (int index = 0; index < threadCount; index++) {
                     List<SubscriberPlan> threadPlans =
                             plans.subList(index * plans.size() / threadCount, (index + 1) * plans.size() / threadCount);
-                    load.threads.add(new SubscriberThread(cluster, threadPlans, outputDirectory));
+                    load.threads.add(new SubscriberThread(cluster, threadPlans, datagramShare, outputDirectory));
                 }
             }
             load.threads.forEach(SubscriberThread::waitUntilConnected);
@@ -120,6 +132,19 @@ public final class SubscriberLoad implements AutoCloseable {
     public void close() {
         threads.forEach(SubscriberThread::requestStop);
         threads.forEach(SubscriberThread::waitUntilEnded);
+    }
+
+    /** Returns the share of the subscribers for whose UDP socket this process has a file descriptor. */
+    private static double computeDatagramShare(int subscriberCount, PrintWriter progress) {
+        long socketLimit = DescriptorBudget.PROCESS.getSocketLimit();
+        long datagramCount = Math.max(0, socketLimit - RESERVED_SOCKET_COUNT - subscriberCount);
+        if (datagramCount >= subscriberCount) {
+            return 1;
+        }
+        progress.println("warning: the open file limit allows UDP sockets for only " + datagramCount + " of "
+                + subscriberCount + " subscribers, so the others use TCP; raise the limit or use --shard");
+        progress.flush();
+        return (double) datagramCount / subscriberCount;
     }
 
     // Ignores events after loadEndNs, which other clients of the cluster may still be causing.

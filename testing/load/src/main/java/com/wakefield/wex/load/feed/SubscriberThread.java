@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.wakefield.wex.checker.history.HistoryFile;
 import com.wakefield.wex.checker.history.HistoryWriter;
 import com.wakefield.wex.client.feed.Book;
+import com.wakefield.wex.client.feed.FeedTransport;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
@@ -40,6 +41,7 @@ final class SubscriberThread {
     private final ClusterConfig cluster;
     private final List<Account> accounts;
     private final List<SubscriberPlan> plans;
+    private final int maxDatagramSubscriberCount;
 
     private final ThrottledPlatform platform;
     private final EventLoop loop;
@@ -57,8 +59,9 @@ final class SubscriberThread {
     private boolean inPeak;
     private boolean stopped;
 
-    /** Starts the thread, which starts to connect. */
-    SubscriberThread(ClusterConfig cluster, List<SubscriberPlan> plans, Path outputDirectory) throws IOException {
+    /** Starts the thread, which starts to connect. The first {@code datagramShare} of the subscribers may use UDP. */
+    SubscriberThread(ClusterConfig cluster, List<SubscriberPlan> plans, double datagramShare, Path outputDirectory)
+            throws IOException {
         this.cluster = cluster;
         this.accounts = cluster.getAccounts(AccessProtocol.FEED);
         if (accounts.isEmpty()) {
@@ -66,6 +69,7 @@ final class SubscriberThread {
         }
         String name = "subscribers-" + plans.get(0).index();
         this.plans = plans;
+        this.maxDatagramSubscriberCount = (int) (datagramShare * plans.size());
         this.platform = new ThrottledPlatform(getGroup().readBytesPerSecond(), this::recordUnreadTime);
         this.loop = platform.getLoop();
         this.history = HistoryFile.createWriter(outputDirectory, name, loop.getClock()::getMonotonicNs);
@@ -199,7 +203,10 @@ final class SubscriberThread {
             SubscriberPlan plan = plans.get(subscribers.size());
             Credentials credentials =
                     accounts.get(plan.index() % accounts.size()).credentials();
-            subscribers.add(new LoadSubscriber(this, plan, plan.createOptions(cluster, credentials)));
+            FeedTransport transport =
+                    subscribers.size() < maxDatagramSubscriberCount ? FeedTransport.AUTO : FeedTransport.TCP;
+            subscribers.add(new LoadSubscriber(
+                    this, plan, plan.createOptions(cluster, credentials).withTransport(transport)));
         }
     }
 
