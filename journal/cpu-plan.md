@@ -26,6 +26,8 @@ in ms that the three journal writers together spent in a run queue per second.
 The p50 and the busy replies did not differ beyond the noise in any of them. The full surge showed no difference between pinning and not pinning either (below). Pinning stays, since it has the shortest waits.
 A thread that is not pinned can flee from `NoisyHost`, but not from a hypervisor, of which its kernel knows nothing.
 
+As the user `nobody`, with each node under `taskset` on four CPUs, every loop got its CPU and the short slices, without a warning.
+
 ## The number of gateways
 
 The full surge on a quiet host with e44026ca, whose loops all poll: 15 s, unchecked, two runs each.
@@ -38,6 +40,9 @@ The full surge on a quiet host with e44026ca, whose loops all poll: 15 s, unchec
 | **5** | 22 | 1.7, 1.0 | 6.6, 5.1 | 0.9-1.0 |
 
 Each gateway brings a thread of the generator. The default is now a sixth of the cores.
+
+Replicas that poll for 20 µs instead of 500 took 2.35 cores instead of 3.0 at half the surge, with a p50 of 2.1 against 2.7 ms (one run each, not alternated). Its cost at low rates, where each message would
+wake a replica, was not measured, so the default stays. `WEX_REPLICA_JAVA_OPTS=-Dwex.spin.us=20` selects it.
 
 ## JVM options
 

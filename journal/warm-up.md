@@ -26,7 +26,8 @@ The wrong guess was that missing branches mattered most. With the trap limits at
 |---|---|
 | Initialize every class of the node's packages and of HdrHistogram before anything is compiled, and format each monitoring page once | Discarded methods per replica: 14-19 to 0-2; per gateway: 6-14 to 0. Busy replies in the second of the scrape: 2,000 (one run) |
 | Run until 500,000 reports and a round with idle compilers, for at most 12 s. Add pauses of any node, gateway restarts with replays, sweeps, snapshots, a publisher, and the real disk wrappers | 130,000 to 210,000 reports while 12 nodes start on 16 CPUs, and 0.7 to 1.2 million with 4. Optimizing compilations in a replica's first surge: 125-213 to 81-93 |
-| The same ending for publishers and relays, with lasting subscribers and deeper books | Not measured alone |
+| The same ending for publishers and relays, with lasting subscribers and deeper books | Optimizing compilations in a publisher's first surge: 109-135 to 80-82; in a relay's, unchanged at about 40 |
+| `-XX:-UseTypeSpeculation`. The trap limits do not cover speculation, such as that a buffer never wraps an array | The generator's report path is no longer discarded during a run (one run). A publisher's cost is unchanged: 565 and 536 ns per message, against 558 and 547 beside them |
 | `-XDstringConcat=inline`, so that a rare log message generates no classes on an event loop | Not measured alone |
 
 The first two went in together; each gain is attributed by the method names in the logs. `benchmarks/first-surge 750000 10`, one run each:
@@ -39,7 +40,7 @@ The first two went in together; each gain is attributed by the method names in t
 
 The busy replies of later surges came in single seconds, in both versions. The shared disk is the likely cause; it was not confirmed.
 
-**The cost** is that a restarted replica or gateway on a host that polls is missing for up to 13 s instead of 7. A cluster on one machine starts only 2 s later, because its FIX gateways
+**The cost** is that a restarted replica or gateway on a host that polls is missing for up to 15 s instead of 7. A cluster on one machine starts only 2 s later, because its FIX gateways
 already took 12 s. Hosts that do not poll keep the brief warm-up.
 
 ## Not kept
@@ -52,4 +53,4 @@ already took 12 s. Hosts that do not poll keep the brief warm-up.
 ## What remains
 
 Most remaining compilations are of monitoring, the configuration poll and its cipher, which run a few times a second and reach their thresholds minutes after any warm-up. No acknowledgement waits for them.
-The warm-up holds no auction: its classes are initialized and its branches are kept, but the first uncross runs in the interpreter. `WarmUpIT` counts class loads, discarded methods and first compilations.
+A relay still discards `BinaryFeedServer`'s frame handler once, at the first ping of a reader that has paused. The warm-up holds no auction: its classes are initialized and its branches are kept, but the first uncross runs in the interpreter. `WarmUpIT` counts class loads, discarded methods and first compilations.
