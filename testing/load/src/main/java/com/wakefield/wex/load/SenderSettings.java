@@ -24,7 +24,8 @@ record SenderSettings(
     /** A FIX order states no deadline, which so starts only when the sender's kernel has delivered it. */
     static final int DEFAULT_MAX_TRANSIT_MS = 5;
 
-    private static final double TARGET_THREAD_UTILIZATION = 0.5;
+    /** A busier thread batches its writes, which a member with one session would not, and that counts as latency. */
+    private static final double TARGET_THREAD_UTILIZATION = 0.25;
 
     /** Chooses the values that {@code options} leave open, for this machine and its {@code sessions}. */
     static SenderSettings choose(ClusterConfig config, LoadOptions options, List<SessionPlan> sessions) {

@@ -29,9 +29,9 @@ import java.util.stream.Stream;
  * @param gateways in the order in which the session tries them
  */
 record SessionPlan(Account account, double peakRate, boolean measured, List<Endpoint> gateways) {
-    private static final double BATCH_INTERVAL_SECONDS = 250e-6;
-    private static final double SECONDS_PER_BATCH = 12e-6;
-    private static final double SECONDS_PER_MESSAGE = 0.25e-6;
+    private static final double BATCH_INTERVAL_SECONDS = 300e-6;
+    private static final double SECONDS_PER_BATCH = 7e-6;
+    private static final double SECONDS_PER_MESSAGE = 0.8e-6;
     private static final double SECONDS_PER_FIX_MESSAGE = 3e-6;
 
     /** A virtual network's cost depends on bytes too, so the fastest session needs a gateway to itself. */
@@ -105,11 +105,11 @@ record SessionPlan(Account account, double peakRate, boolean measured, List<Endp
     }
 
     /**
-     * Returns the cores that one end of this session needs at the peak. A socket read and a write cost as much as 50
+     * Returns the cores that one end of this session needs at the peak. A socket read and a write cost as much as 9
      * messages, and a fast session puts many messages in each, so the cost is far from proportional to the rate.
      */
     double estimateCores() {
-        double batchRate = -Math.expm1(-peakRate * BATCH_INTERVAL_SECONDS) / BATCH_INTERVAL_SECONDS;
+        double batchRate = peakRate / (1 + peakRate * BATCH_INTERVAL_SECONDS);
         double secondsPerMessage = (account.protocol().isFix() ? SECONDS_PER_FIX_MESSAGE : SECONDS_PER_MESSAGE)
                 + (Endpoint.isLoopback(gateways.get(0).host()) ? 0 : NETWORK_SECONDS_PER_MESSAGE);
         // The extra batch stands for heartbeats, so that idle sessions are spread too.
