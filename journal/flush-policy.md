@@ -45,13 +45,13 @@ The 1 ms timers of `LogStream` and `ChildLinks` stay. They limit how often a bat
 
 ## Measurements
 
-The constants were switched every 2 s within one run, three times each, so that the variants share its noise. Cells are medians.
+The constants were switched every 2 s within one run, three times each, so that the variants share its noise. Cells are medians. The interval at full load is 2 ms unless stated.
 
 | Variant | Gateways: cores, writes/s | Generator: cores, writes/s | p50, ms |
 |---|---|---|---|
 | No interval | 4.00, 385,000 | 3.99, 397,000 | 1.72 |
 | The interval, spinning | 3.98, 289,000 | 3.97, 241,000 | 1.75 |
-| The interval, and gateways sleep (chosen) | 2.86, 269,000 | 3.98, 242,000 | 1.91 |
+| The interval, and gateways sleep | 2.86, 269,000 | 3.98, 242,000 | 1.91 |
 | 1.2 ms at full load instead of 2 | 3.28, 290,000 | 3.99, 274,000 | 1.93 |
 | 3.5 ms | 2.45, 222,000 | 3.96, 205,000 | 2.62 |
 | Sleeping 0.17 ms instead of 0.1 | 2.58, 246,000 | 3.99, 243,000 | 2.17 |
@@ -66,3 +66,28 @@ A second run, in which the generator sleeps too:
 | Also after one shorter than 200 µs | 2.51, 240,000 | 2.60, 243,000 | 2.45 |
 
 The guess was that a loop with an arrival every 5 µs would never find an iteration without work. It does, and that rule cannot throttle an agent that has a backlog.
+
+Syncs on the shared disk hid the edge's own latency, so a third run was unsynced. A fourth, synced, had stalls of the disk in every variant, and gives only the cost.
+
+| Interval at full load | Unsynced: cores of both | p50, ms | Synced: cores of both | Writes/s of both |
+|---|---|---|---|---|
+| None | 8.00 | 0.30 | 7.99 | 1,006,000 |
+| 0.7 ms | | | 5.91 | 692,000 |
+| **1.2 ms (chosen)** | 5.52 | 0.73 | 5.74 | 599,000 |
+| 2 ms | 5.24 | 0.98 | 5.29 | 538,000 |
+| 2 ms, spinning | 8.00 | 0.79 | | |
+| 2 ms, sleeping 0.05 ms | 5.16 | 0.90 | | |
+
+So the policy buys 2.5 of 8 cores with 0.4 ms on an otherwise idle path. Most of that gain is the sleep, which the interval only makes possible; 2 ms saves another 5% for 0.25 ms.
+The unsynced run also had more busy replies with longer intervals (0.1, 0.8 and 4.3%), with the credit controller of that time.
+
+## Smaller changes
+
+| Change | Before | After |
+|---|---|---|
+| The generator's threads round the times that they give their shared gap tracker, so that they write its cache lines less often | 2.9% of a thread at 5.2 µs per message, for sends alone | 1.8% at 3.7 µs |
+| The generator warms up until its compilers are idle, not for 3 s | 118 compilations and deoptimizations in a run's first 4 s | 65; one run each, on a busy machine |
+| A loop runs 32 timers per iteration, and the generator no longer visits every session each 20 ms | Not measured | 10,000 sessions on 2 gateways at 150,000/s: p50 0.9 ms, p99 5.9 ms, 0.04% busy |
+| Sessions are balanced at 7 µs per write and 0.8 µs per message, not 12 and 0.25 | Not measured | The four gateways' CPU times were within 1.4% |
+
+Subscribers have no warm-up of their own. They read their images before the run, and the generator's compilers took 0.01 to 0.02 cores at the peak.

@@ -40,8 +40,8 @@ class FlushPolicyTest {
     void shouldCombineWritesOfManyConnectionsOnAFastNetwork() {
         connect("server", NEAR_LATENCY_NS, 20);
 
-        // About 400 µs.
-        assertThat(countWrites(clientProcess, getClients())).isBetween(20 * 90, 20 * 130);
+        // About 300 µs.
+        assertThat(countWrites(clientProcess, getClients())).isBetween(20 * 115, 20 * 155);
         assertAllMessagesArrived();
     }
 

@@ -1,7 +1,6 @@
 package com.wakefield.wex.transport.tcp;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.transport.timing.OrderLimits;
 
@@ -16,10 +15,10 @@ final class FlushPolicy {
     private static final long WRITE_COST_NS = MICROSECONDS.toNanos(5);
 
     /** The interval on a network without delay, if writes took all of the thread's time. */
-    private static final long FULL_LOAD_INTERVAL_NS = MILLISECONDS.toNanos(2);
+    private static final long FULL_LOAD_INTERVAL_NS = MICROSECONDS.toNanos(1_200);
 
     /** Is subtracted from every interval, so that light traffic is never delayed. */
-    private static final long IDLE_ALLOWANCE_NS = MICROSECONDS.toNanos(150);
+    private static final long IDLE_ALLOWANCE_NS = MICROSECONDS.toNanos(120);
 
     /** The wait of an order on its way to the primary counts against the queue limit. */
     private static final long MAX_INTERVAL_NS = OrderLimits.MAX_QUEUED_NS / 3;
