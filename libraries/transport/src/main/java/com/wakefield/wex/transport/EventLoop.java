@@ -36,7 +36,7 @@ public final class EventLoop implements AutoCloseable {
     private static final long BATCHING_SLEEP_NS = MICROSECONDS.toNanos(50);
 
     /** From this write interval on, a sleep is a small part of the delay, and replaces spinning too. */
-    private static final long MIN_SLEEPING_WRITE_INTERVAL_NS = MICROSECONDS.toNanos(150);
+    private static final long MIN_SLEEPING_WRITE_INTERVAL_NS = MICROSECONDS.toNanos(100);
 
     /** After a pause, the heartbeats of thousands of connections stay due together. Orders must not wait for all. */
     private static final int MAX_TIMERS_PER_ITERATION = 32;
@@ -174,7 +174,15 @@ public final class EventLoop implements AutoCloseable {
 
     /** Returns an unscheduled timer for {@code task}. */
     public Timer createTimer(Runnable task) {
-        return new Timer(this, timers, task);
+        return new Timer(this, timers, task, true);
+    }
+
+    /**
+     * Returns a timer without a task, for an agent that limits its own rate and must run again when the timer expires.
+     * If the loop is blocked then, that happens up to 1 ms late, which saves the wake-ups of a second thread.
+     */
+    public Timer createRateLimitTimer() {
+        return new Timer(this, timers, () -> {}, false);
     }
 
     public Worker createWorker(String name) {

@@ -10,6 +10,7 @@ public final class Timer {
 
     private final EventLoop loop;
     private final PriorityQueue<Timer> queue;
+    private final boolean isPrecise;
     private Runnable task;
     private long deadlineNs = NEVER;
     private long intervalNs;
@@ -17,7 +18,8 @@ public final class Timer {
     // The queue key. Canceling or postponing leaves it unchanged, because removal from the queue is O(n).
     private long queuedDeadlineNs = NEVER;
 
-    Timer(EventLoop loop, PriorityQueue<Timer> queue, Runnable task) {
+    Timer(EventLoop loop, PriorityQueue<Timer> queue, Runnable task, boolean isPrecise) {
+        this.isPrecise = isPrecise;
         this.loop = loop;
         this.queue = queue;
         this.task = task;
@@ -66,7 +68,9 @@ public final class Timer {
     private void setDeadline(long newDeadlineNs) {
         deadlineNs = newDeadlineNs;
         if (newDeadlineNs != NEVER) {
-            loop.onTimerScheduled(newDeadlineNs);
+            if (isPrecise) {
+                loop.onTimerScheduled(newDeadlineNs);
+            }
             enqueue();
         }
     }

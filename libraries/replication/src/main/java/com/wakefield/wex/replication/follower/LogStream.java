@@ -52,7 +52,7 @@ final class LogStream {
         this.connection = connection;
         this.limitPosition = limitPosition;
         this.compressionWorker = compressionWorker;
-        this.pacingTimer = loop.createTimer(() -> {});
+        this.pacingTimer = loop.createRateLimitTimer();
         this.cursor = new LogCursor(
                 loop,
                 log,

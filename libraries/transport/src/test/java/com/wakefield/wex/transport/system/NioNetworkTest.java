@@ -1,5 +1,6 @@
 package com.wakefield.wex.transport.system;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -124,6 +126,23 @@ class NioNetworkTest {
         client.sendByte(THROW);
 
         assertThatThrownBy(() -> pollUntil(() -> false)).isInstanceOf(IllegalStateException.class);
+    }
+
+    @Test
+    void shouldWakeUpAtEachDeadlineThatIsEarlierThanACanceledOne() throws InterruptedException {
+        Semaphore wakeUps = new Semaphore(0);
+        try (WakeUpTimer timer = new WakeUpTimer(wakeUps::release)) {
+            for (int count = 0; count < 200; count++) {
+                timer.schedule(SECONDS.toNanos(600));
+                LockSupport.parkNanos(count * 1_000L);
+                timer.cancel();
+                timer.schedule(100_000);
+
+                assertThat(wakeUps.tryAcquire(30, SECONDS)).isTrue();
+                timer.cancel();
+            }
+            assertThat(wakeUps.availablePermits()).isZero();
+        }
     }
 
     @Test

@@ -26,7 +26,7 @@ public final class ChildLinks implements Agent {
         this.loop = loop;
         this.conflator = conflator;
         this.batch = new DifferenceBatch(conflator);
-        this.pacingTimer = loop.createTimer(() -> {});
+        this.pacingTimer = loop.createRateLimitTimer();
     }
 
     /** Returns the handler of a connection that has sent {@code OpenRelayLink}. */
