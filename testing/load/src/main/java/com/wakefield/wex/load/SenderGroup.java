@@ -114,8 +114,12 @@ final class SenderGroup implements AutoCloseable {
                 || idleNs > SECONDS.toNanos(settings.timeoutSeconds());
     }
 
-    void waitForPollInterval() throws InterruptedException {
+    void throwIfFailed() {
         tasks.forEach(BackgroundTask::throwIfFailed);
+    }
+
+    void waitForPollInterval() throws InterruptedException {
+        throwIfFailed();
         Thread.sleep(POLL_INTERVAL_MS);
     }
 

@@ -1,5 +1,8 @@
 package com.wakefield.wex.load;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.wakefield.wex.client.TradingSession;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.load.feed.SubscriberLoad;
@@ -8,6 +11,8 @@ import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.server.cpu.CpuPlan;
 import com.wakefield.wex.server.warmup.ClassPreloader;
+import com.wakefield.wex.server.warmup.WarmUpRounds;
+import com.wakefield.wex.transport.Clock;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.SystemClock;
 import java.io.IOException;
@@ -22,9 +27,14 @@ import org.agrona.IoUtil;
  * late, and that would count as the cluster's latency. The cluster receives nothing.
  */
 final class WarmUp {
+    /** Longer than any warm-up, which ends the run. */
+    private static final int MAX_SECONDS = 15;
+
+    private static final long SAMPLE_INTERVAL_NS = MILLISECONDS.toNanos(100);
+
     private WarmUp() {}
 
-    /** Takes a second, or three where cores are free. Temporary files go under {@code outputDirectory}. */
+    /** Takes a second, or up to 12 where cores are free. Temporary files go under {@code outputDirectory}. */
     static void run(Path outputDirectory, SenderSettings settings) throws IOException, InterruptedException {
         if (settings.spin()) {
             ClassPreloader.initializePackages(
@@ -32,7 +42,10 @@ final class WarmUp {
         }
         Path directory = Files.createTempDirectory(outputDirectory, "warm-up");
         LoadOptions options = LoadOptions.parse(
-                "--output=" + directory, "--profile=surge", "--rate=200000", "--seconds=" + (settings.spin() ? 3 : 1));
+                "--output=" + directory,
+                "--profile=" + (settings.spin() ? "steady" : "surge"),
+                "--rate=200000",
+                "--seconds=" + (settings.spin() ? MAX_SECONDS : 1));
         try (EchoGateway gateway = new EchoGateway((session, request) -> chooseAnswer(request))) {
             ClusterConfig config = gateway.createConfig();
             Traffic traffic = new ProfileTraffic(config, options);
@@ -46,11 +59,24 @@ final class WarmUp {
                     settings.timesFixOrders(),
                     CpuPlan.SHARED);
             try (SenderGroup senders = new SenderGroup(config, oneThread)) {
-                senders.logIn(sessions, new RunStatistics(traffic.getPeak(), 1), directory);
+                RunStatistics statistics = new RunStatistics(traffic.getPeak(), 1);
+                senders.logIn(sessions, statistics, directory);
                 senders.prepareSources(traffic);
-                senders.startSending(new SystemClock().getMonotonicNs());
-                while (!senders.hasFinishedSending()) {
-                    senders.waitForPollInterval();
+                Clock clock = new SystemClock();
+                long startNs = clock.getMonotonicNs();
+                senders.startSending(startNs);
+                Runnable takeSample = () -> {
+                    clock.sleepUntil(clock.getMonotonicNs() + SAMPLE_INTERVAL_NS);
+                    senders.throwIfFailed();
+                    statistics.takeSample(clock.getMonotonicNs() - startNs);
+                };
+                if (settings.spin()) {
+                    new WarmUpRounds(clock)
+                            .runUntilCompiled(takeSample, () -> clock.getMonotonicNs() - startNs > SECONDS.toNanos(2));
+                } else {
+                    while (!senders.hasFinishedSending()) {
+                        takeSample.run();
+                    }
                 }
             }
         } finally {

@@ -10,7 +10,7 @@ import java.lang.management.ManagementFactory;
 import java.util.function.BooleanSupplier;
 
 /** Runs a warm-up in rounds of equal duration, and decides when it ends. Its timeout starts at construction. */
-final class WarmUpRounds {
+public final class WarmUpRounds {
     /** A restarted node is missing for this long, and further time compiles little that trading needs. */
     private static final long TIMEOUT_NS = SECONDS.toNanos(12);
 
@@ -22,7 +22,7 @@ final class WarmUpRounds {
     private final Clock clock;
     private final long deadlineNs;
 
-    WarmUpRounds(Clock clock) {
+    public WarmUpRounds(Clock clock) {
         this.clock = clock;
         this.deadlineNs = clock.getMonotonicNs() + TIMEOUT_NS;
     }
@@ -35,7 +35,7 @@ final class WarmUpRounds {
     }
 
     /** Runs rounds until the timeout, or until {@code hasEnoughTraffic} and the compilers were nearly idle in one. */
-    void runUntilCompiled(Runnable iteration, BooleanSupplier hasEnoughTraffic) {
+    public void runUntilCompiled(Runnable iteration, BooleanSupplier hasEnoughTraffic) {
         boolean isCompiled = false;
         while (!isCompiled && clock.getMonotonicNs() < deadlineNs) {
             long startMs = readCompilationTimeMs();
