@@ -6,12 +6,13 @@ import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * How a {@link TradingSession} logs in.
  *
  * @param gateways tried in order; any gateway serves any session. The one after the current gets a standby connection
- * @param tradingDay YYYYMMDD; the exchange refuses a login for another day
+ * @param tradingDay YYYYMMDD, or {@link #CURRENT_DAY}; the exchange refuses a login for another day
  * @param replayStart where the streams without a resume position start
  * @param resumePositions from {@link TradingSession#getStreamPositions} of an earlier process. Those of another trading
  *     day are ignored, and this day's reports are delivered from its start
@@ -34,12 +35,18 @@ public record SessionOptions(
     /** Longer than a move to another gateway takes after a closed connection. */
     public static final int DEFAULT_MAX_ORDER_AGE_MS = 1_000;
 
+    /** The session learns the day from its first gateway, and keeps it. Do not resend another process's orders so. */
+    public static final int CURRENT_DAY = 0;
+
     public SessionOptions {
         if (maxOrderAgeMs < 0) {
             throw new IllegalArgumentException("maxOrderAgeMs " + maxOrderAgeMs + " is negative");
         }
         if (highestSentOrderId < 0) {
             throw new IllegalArgumentException("highestSentOrderId " + highestSentOrderId + " is negative");
+        }
+        if (highestSentOrderId > 0 && tradingDay == CURRENT_DAY) {
+            throw new IllegalArgumentException("highestSentOrderId needs the tradingDay on which that ID was sent");
         }
         if (!LoginFlags.isValid(loginFlags)) {
             throw new IllegalArgumentException("loginFlags " + loginFlags + " has undefined bits");
@@ -106,34 +113,21 @@ public record SessionOptions(
         this(gateways, credentials, tradingDay, ReplayStart.START_OF_DAY, List.of());
     }
 
+    /** Like {@link #SessionOptions(List, Credentials, int)}, for the {@link #CURRENT_DAY}. */
+    public SessionOptions(List<Endpoint> gateways, Credentials credentials) {
+        this(gateways, credentials, CURRENT_DAY);
+    }
+
     /**
      * Returns a copy with cancel on disconnect. An idle session leaves a silent gateway after 2 s, so allow 5 s or
      * more.
      */
     public SessionOptions withCancelOnDisconnectMs(int gracePeriodMs) {
-        return new SessionOptions(
-                gateways,
-                credentials,
-                tradingDay,
-                replayStart,
-                resumePositions,
-                gracePeriodMs,
-                maxOrderAgeMs,
-                highestSentOrderId,
-                loginFlags);
+        return copyWith(copy -> copy.cancelOnDisconnectMs = gracePeriodMs);
     }
 
     public SessionOptions withMaxOrderAgeMs(int ageMs) {
-        return new SessionOptions(
-                gateways,
-                credentials,
-                tradingDay,
-                replayStart,
-                resumePositions,
-                cancelOnDisconnectMs,
-                ageMs,
-                highestSentOrderId,
-                loginFlags);
+        return copyWith(copy -> copy.maxOrderAgeMs = ageMs);
     }
 
     /**
@@ -142,28 +136,57 @@ public record SessionOptions(
      * the first time, so this process can resend theirs to learn the outcome. Its new orders need higher IDs.
      */
     public SessionOptions withHighestSentOrderId(long orderId) {
-        return new SessionOptions(
-                gateways,
-                credentials,
-                tradingDay,
-                replayStart,
-                resumePositions,
-                cancelOnDisconnectMs,
-                maxOrderAgeMs,
-                orderId,
-                loginFlags);
+        return copyWith(copy -> copy.highestSentOrderId = orderId);
     }
 
     public SessionOptions withLoginFlags(int flags) {
+        return copyWith(copy -> copy.loginFlags = flags);
+    }
+
+    public SessionOptions withTradingDay(int day) {
+        return copyWith(copy -> copy.tradingDay = day);
+    }
+
+    /** Returns a copy that resumes from {@code positions}, and starts the other streams at {@code start}. */
+    public SessionOptions withReplay(ReplayStart start, List<StreamPosition> positions) {
+        return copyWith(copy -> {
+            copy.replayStart = start;
+            copy.resumePositions = positions;
+        });
+    }
+
+    private SessionOptions copyWith(Consumer<MutableCopy> change) {
+        MutableCopy copy = new MutableCopy(this);
+        change.accept(copy);
         return new SessionOptions(
                 gateways,
                 credentials,
-                tradingDay,
-                replayStart,
-                resumePositions,
-                cancelOnDisconnectMs,
-                maxOrderAgeMs,
-                highestSentOrderId,
-                flags);
+                copy.tradingDay,
+                copy.replayStart,
+                copy.resumePositions,
+                copy.cancelOnDisconnectMs,
+                copy.maxOrderAgeMs,
+                copy.highestSentOrderId,
+                copy.loginFlags);
+    }
+
+    private static final class MutableCopy {
+        int tradingDay;
+        ReplayStart replayStart;
+        List<StreamPosition> resumePositions;
+        int cancelOnDisconnectMs;
+        int maxOrderAgeMs;
+        long highestSentOrderId;
+        int loginFlags;
+
+        MutableCopy(SessionOptions options) {
+            tradingDay = options.tradingDay;
+            replayStart = options.replayStart;
+            resumePositions = options.resumePositions;
+            cancelOnDisconnectMs = options.cancelOnDisconnectMs;
+            maxOrderAgeMs = options.maxOrderAgeMs;
+            highestSentOrderId = options.highestSentOrderId;
+            loginFlags = options.loginFlags;
+        }
     }
 }

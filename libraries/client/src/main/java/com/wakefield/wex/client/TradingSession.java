@@ -192,6 +192,16 @@ public final class TradingSession implements AutoCloseable {
         return Math.max(retryQueue.getHighestOrderId(), connection.getHighestMark());
     }
 
+    /** Returns the ID for a new enter, replace or mass cancel. It is reliable once {@link #isCaughtUp} has held. */
+    public long getNextOrderId() {
+        return Math.addExact(getHighestOrderId(), 1);
+    }
+
+    /** Returns YYYYMMDD, or {@link SessionOptions#CURRENT_DAY} until a gateway has named that day. */
+    public int getTradingDay() {
+        return connection.getTradingDay();
+    }
+
     public int getUnansweredCount() {
         return retryQueue.size();
     }

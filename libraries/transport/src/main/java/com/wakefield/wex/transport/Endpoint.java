@@ -1,5 +1,8 @@
 package com.wakefield.wex.transport;
 
+import java.util.Arrays;
+import java.util.List;
+
 /** A TCP address. */
 public record Endpoint(String host, int port) {
     private static final int MAX_PORT = 65_535;
@@ -19,6 +22,11 @@ public record Endpoint(String host, int port) {
             throw new IllegalArgumentException("endpoint '" + text + "' must have the form host:port");
         }
         return new Endpoint(text.substring(0, separatorIndex).replaceFirst("^\\[(.*)]$", "$1"), Integer.parseInt(port));
+    }
+
+    /** Parses endpoints that are separated by commas. */
+    public static List<Endpoint> parseList(String text) {
+        return Arrays.stream(text.split(",", -1)).map(String::strip).map(Endpoint::parse).toList();
     }
 
     /** Returns whether {@code host} is a name or address of the loopback interface. */

@@ -1,0 +1,123 @@
+package com.wakefield.wex.client.tracking;
+
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.Side;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+
+/** An order as of its latest report. Until it is accepted, it has the price and quantity of its request. */
+public final class TrackedOrder {
+    private final int session;
+    private final long firstOrderId;
+    private final long symbol;
+    private final Side side;
+    private int price;
+    private int totalQuantity;
+    private int leavesQuantity;
+    private boolean accepted;
+    private int pendingRequestCount;
+
+    TrackedOrder(int session, long firstOrderId, long symbol, Side side, int price, int quantity) {
+        this.session = session;
+        this.firstOrderId = firstOrderId;
+        this.symbol = symbol;
+        this.side = side;
+        this.price = price;
+        this.totalQuantity = quantity;
+        this.leavesQuantity = quantity;
+    }
+
+    public int getSession() {
+        return session;
+    }
+
+    public long getFirstOrderId() {
+        return firstOrderId;
+    }
+
+    public long getSymbol() {
+        return symbol;
+    }
+
+    public Side getSide() {
+        return side;
+    }
+
+    public int getPrice() {
+        return price;
+    }
+
+    /** Returns 0 once the order is closed or refused. */
+    public int getLeavesQuantity() {
+        return leavesQuantity;
+    }
+
+    /** Returns the shares that count toward a replace's total: all that have traded, in broken trades too. */
+    public int getExecutedQuantity() {
+        return Math.max(0, totalQuantity - leavesQuantity);
+    }
+
+    public boolean isAccepted() {
+        return accepted;
+    }
+
+    /** Returns whether an enter, replace or cancel of this order is unanswered. */
+    public boolean isPending() {
+        return pendingRequestCount > 0;
+    }
+
+    @Override
+    public String toString() {
+        return "order " + firstOrderId + " of session " + session + ": " + side + " " + leavesQuantity + " at " + price;
+    }
+
+    void onRequest() {
+        pendingRequestCount++;
+    }
+
+    void onAnswer() {
+        pendingRequestCount--;
+    }
+
+    void onRefusal() {
+        totalQuantity = 0;
+        leavesQuantity = 0;
+    }
+
+    void applyEvent(ReportDecoder event) {
+        ReportType type = event.reportType();
+        if (type == ReportType.ACCEPTED || type == ReportType.REPLACED) {
+            accepted = true;
+            price = event.price();
+            totalQuantity = event.quantity();
+        } else if (type == ReportType.CANCELED) {
+            totalQuantity -= event.quantity();
+        }
+        leavesQuantity = event.leavesQuantity();
+    }
+
+    void writeTo(DataOutput output) throws IOException {
+        output.writeInt(session);
+        output.writeLong(firstOrderId);
+        output.writeLong(symbol);
+        output.writeByte(side.value());
+        output.writeInt(price);
+        output.writeInt(totalQuantity);
+        output.writeInt(leavesQuantity);
+    }
+
+    static TrackedOrder readFrom(DataInput input) throws IOException {
+        TrackedOrder order = new TrackedOrder(
+                input.readInt(),
+                input.readLong(),
+                input.readLong(),
+                Side.get(input.readByte()),
+                input.readInt(),
+                input.readInt());
+        order.leavesQuantity = input.readInt();
+        order.accepted = true;
+        return order;
+    }
+}

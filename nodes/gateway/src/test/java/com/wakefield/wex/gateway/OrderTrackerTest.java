@@ -1,0 +1,234 @@
+package com.wakefield.wex.gateway;
+
+import static com.wakefield.wex.gateway.TestExchange.ACME;
+import static com.wakefield.wex.gateway.TestExchange.DROP_COPY_SESSION;
+import static com.wakefield.wex.gateway.TestExchange.TEN_DOLLARS;
+import static com.wakefield.wex.gateway.TestExchange.TRADING_DAY;
+import static com.wakefield.wex.gateway.TestExchange.ZETA;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.wakefield.wex.client.SessionOptions;
+import com.wakefield.wex.client.tracking.OrderTracker;
+import com.wakefield.wex.client.tracking.TrackedOrder;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.testsupport.SimulatedDisk;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The client library's {@link OrderTracker}, against a simulated exchange. */
+class OrderTrackerTest {
+    private static final int CHECKPOINT_WAIT_MS = 5_500;
+
+    @AutoClose
+    private final TestExchange exchange = new TestExchange();
+
+    private final TestMember seller = exchange.logIn(2);
+    private final List<ReportType> reportTypes = new ArrayList<>();
+    private int resetCount;
+    private SimulatedProcess process;
+    private OrderTracker tracker = startTracker(1);
+
+    @Test
+    void shouldLearnTheTradingDayFromTheGateway() {
+        assertThat(tracker.getSession().getTradingDay()).isEqualTo(TRADING_DAY);
+    }
+
+    @Test
+    void shouldFollowAnOrderThroughFillsAReplaceAndACancel() {
+        TrackedOrder order = tracker.enter(ACME, Side.BUY, 100, TEN_DOLLARS);
+        assertThat(order.isPending()).isTrue();
+        exchange.runForMs(100);
+        sellShares(30);
+        assertThat(order.getLeavesQuantity()).isEqualTo(70);
+
+        tracker.replace(order, 200, TEN_DOLLARS + 100);
+        exchange.runForMs(100);
+        assertThat(order.isPending()).isFalse();
+        assertThat(List.of(order.getPrice(), order.getLeavesQuantity(), order.getExecutedQuantity()))
+                .containsExactly(TEN_DOLLARS + 100, 200, 30);
+
+        tracker.cancel(order);
+        exchange.runForMs(100);
+        assertThat(tracker.getOrders()).isEmpty();
+        assertThat(tracker.getPositions()).isEqualTo(Map.of(ACME, 30L));
+    }
+
+    @Test
+    void shouldRemoveARefusedOrderButKeepOneWhoseReplaceIsRefused() {
+        TrackedOrder refused = tracker.enter(Symbols.encode("UNKNOWN"), Side.BUY, 100, TEN_DOLLARS);
+        TrackedOrder kept = tracker.enter(ACME, Side.BUY, 100, TEN_DOLLARS);
+        tracker.replace(kept, 100, -1);
+        exchange.runForMs(100);
+
+        assertThat(tracker.getOrders()).containsExactly(kept);
+        assertThat(kept.getPrice()).isEqualTo(TEN_DOLLARS);
+        assertThat(refused.getLeavesQuantity()).isZero();
+    }
+
+    @Test
+    void shouldKeepOneQuoteOnASide() {
+        tracker.enter(ACME, Side.BUY, 1, TEN_DOLLARS);
+        tracker.enter(ACME, Side.BUY, 2, TEN_DOLLARS);
+        assertThat(tracker.setQuote(ACME, Side.BUY, 500, TEN_DOLLARS)).isFalse();
+        exchange.runForMs(100);
+
+        assertThat(tracker.setQuote(ACME, Side.BUY, 500, TEN_DOLLARS)).isTrue();
+        exchange.runForMs(100);
+        assertThat(tracker.getOrders()).map(TrackedOrder::getLeavesQuantity).containsExactly(500);
+
+        tracker.setQuote(ACME, Side.BUY, 0, TEN_DOLLARS);
+        exchange.runForMs(100);
+        assertThat(tracker.getOrders()).isEmpty();
+    }
+
+    @Test
+    void shouldRefuseAnOrderUntilItIsReady() {
+        process.resetConnections(1);
+        exchange.waitUntil(() -> !tracker.isReady());
+
+        assertThatThrownBy(() -> tracker.enter(ACME, Side.BUY, 100, TEN_DOLLARS))
+                .hasMessageContaining("isReady()");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldReplayOnlyTheReportsAfterAnIntactCheckpoint(boolean isDamaged) {
+        tracker.enter(ACME, Side.BUY, 100, TEN_DOLLARS);
+        exchange.runForMs(100);
+        sellShares(30);
+        exchange.runForMs(CHECKPOINT_WAIT_MS);
+        process.crash();
+        sellShares(20);
+        if (isDamaged) {
+            SimulatedDisk disk = process.getHost().getDisk("checkpoints");
+            disk.listFiles().forEach(name -> disk.open(name).truncate(20));
+        }
+        reportTypes.clear();
+
+        tracker = startTracker(1);
+
+        assertThat(reportTypes).hasSize(isDamaged ? 3 : 1);
+        assertThat(tracker).hasToString("1 orders, positions {ACME=50}");
+        assertThat(tracker.getOrders().get(0).getExecutedQuantity()).isEqualTo(50);
+        assertThat(tracker.enter(ZETA, Side.BUY, 1, TEN_DOLLARS).getFirstOrderId())
+                .isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldUndoVoidReports(boolean restarts) {
+        tracker.enter(ACME, Side.BUY, 100, TEN_DOLLARS);
+        exchange.runForMs(100);
+        sellShares(30);
+        List<NodeConfig> replicas = exchange.getReplicas(0);
+        List<SimulatedDisk.Image> images =
+                replicas.stream().map(node -> getDataDisk(node).createImage()).toList();
+        sellShares(70);
+        exchange.runForMs(CHECKPOINT_WAIT_MS);
+        assertThat(tracker).hasToString("0 orders, positions {ACME=100}");
+        List<NodeConfig> nodes = Stream.concat(
+                        replicas.stream(), exchange.getConfig().getNodes(NodeKind.GATEWAY).stream())
+                .toList();
+        if (restarts) {
+            process.crash();
+        }
+        nodes.forEach(node -> exchange.getProcess(node).crash());
+        replicas.forEach(node -> getDataDisk(node).restoreImage(images.get(replicas.indexOf(node))));
+        nodes.forEach(exchange::start);
+        if (restarts) {
+            tracker = startTracker(1);
+        }
+        exchange.runForMs(5_000);
+
+        assertThat(resetCount).isOne();
+        assertThat(tracker).hasToString("1 orders, positions {ACME=30}");
+        assertThat(tracker.getOrders().get(0).getLeavesQuantity()).isEqualTo(70);
+    }
+
+    @Test
+    void shouldAgreeWithTheDropCopyAfterQuotingThroughFailures() {
+        Random random = new Random(1);
+        for (int step = 0; step < 2_000; step++) {
+            long symbol = random.nextBoolean() ? ACME : ZETA;
+            tracker.setQuote(symbol, Side.BUY, 100, TEN_DOLLARS + 100 * random.nextInt(3));
+            if (step % 7 == 0) {
+                seller.getSession()
+                        .enterMarket(
+                                seller.getSession().getNextOrderId(),
+                                symbol,
+                                Side.SELL,
+                                1 + random.nextInt(150),
+                                TimeInForce.IOC);
+            }
+            if (step % 170 == 169) {
+                process.resetConnections(1);
+            } else if (step % 900 == 899) {
+                process.crash();
+                tracker = startTracker(1);
+            } else if (step == 1_000) {
+                exchange.getProcess(exchange.getPrimary(0)).crash();
+            }
+            exchange.runForMs(random.nextInt(8));
+        }
+        exchange.runForMs(3_000);
+        OrderTracker quoter = tracker;
+
+        OrderTracker dropCopy = startTracker(DROP_COPY_SESSION);
+
+        long soldShares = seller.getReports().stream()
+                .filter(report -> report.type() == ReportType.FILLED)
+                .mapToLong(TestMember.Received::quantity)
+                .sum();
+        assertThat(quoter.getPosition(ACME) + quoter.getPosition(ZETA))
+                .isEqualTo(soldShares)
+                .isGreaterThan(5_000);
+        assertThat(quoter.getOrders())
+                .noneMatch(TrackedOrder::isPending)
+                .map(TrackedOrder::toString)
+                .containsExactlyInAnyOrderElementsOf(
+                        dropCopy.getOrders().stream().map(TrackedOrder::toString).toList());
+    }
+
+    private OrderTracker startTracker(int session) {
+        process = exchange.getSimulation().startProcess("tracker");
+        SessionOptions options = new SessionOptions(exchange.getGatewayEndpoints(), exchange.getCredentials(session));
+        OrderTracker started = new OrderTracker(
+                process.getLoop(), options, process.getHost().getDisk("checkpoints"), new OrderTracker.Listener() {
+                    @Override
+                    public void onReport(ReportDecoder report) {
+                        reportTypes.add(report.reportType());
+                    }
+
+                    @Override
+                    public void onReset() {
+                        resetCount++;
+                    }
+                });
+        exchange.waitUntil(started::isReady);
+        return started;
+    }
+
+    private void sellShares(int quantity) {
+        seller.enter(seller.getSession().getNextOrderId(), ACME, Side.SELL, quantity);
+        exchange.waitForAnswers(seller);
+    }
+
+    private SimulatedDisk getDataDisk(NodeConfig node) {
+        return exchange.getProcess(node).getHost().getDisk("data");
+    }
+}
