@@ -62,6 +62,7 @@ final class SessionConnection implements GatewayConnector.Handler {
     private final GatewayFinder gatewayFinder;
     private final long clientId;
     private ReplayStart replayStart;
+    private int tradingDay = SessionOptions.CURRENT_DAY;
     private int loginNumber;
     private int partitionCount = MarketRules.MAX_PARTITION_COUNT;
     private int session;
@@ -70,7 +71,7 @@ final class SessionConnection implements GatewayConnector.Handler {
     private long reportCount;
     private boolean loggedIn;
     private boolean caughtUp;
-    private boolean isAdoptingLoginNumber;
+    private boolean isCorrectingLogin;
     private boolean closed;
     private boolean authenticated;
 
@@ -93,13 +94,8 @@ final class SessionConnection implements GatewayConnector.Handler {
         this.staleOrderTimer = loop.createTimer(this::withdrawStaleOrders);
         this.clientId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
         this.replayStart = options.replayStart();
-        for (StreamPosition position : options.resumePositions()) {
-            if (position.session() != StreamPosition.OTHER_SESSIONS && position.appliesTo(options.tradingDay())) {
-                positions.set(position);
-            } else {
-                // The application has processed none of this day's reports in the streams that it has no position of.
-                replayStart = ReplayStart.START_OF_DAY;
-            }
+        if (options.tradingDay() != SessionOptions.CURRENT_DAY) {
+            setTradingDay(options.tradingDay());
         }
         this.connector =
                 new GatewayConnector(loop, options.gateways(), CONNECTION_OPTIONS, options.credentials(), this);
@@ -129,13 +125,20 @@ final class SessionConnection implements GatewayConnector.Handler {
         return unconfirmedPartitions.stream().boxed().toList();
     }
 
+    int getTradingDay() {
+        return tradingDay;
+    }
+
     List<StreamPosition> getStreamPositions() {
-        List<StreamPosition> result = positions.toList(options.tradingDay());
+        if (tradingDay == SessionOptions.CURRENT_DAY) {
+            return options.resumePositions();
+        }
+        List<StreamPosition> result = positions.toList(tradingDay);
         // A drop copy never has all of its streams, because its member can get another session.
         boolean hasAllStreams =
                 IntStream.range(0, partitionCount).allMatch(partition -> positions.get(session, partition) >= 0);
         if (replayStart != options.replayStart() && !hasAllStreams) {
-            result.add(new StreamPosition(StreamPosition.OTHER_SESSIONS, 0, 0, options.tradingDay()));
+            result.add(new StreamPosition(StreamPosition.OTHER_SESSIONS, 0, 0, tradingDay));
         }
         return result;
     }
@@ -185,7 +188,7 @@ final class SessionConnection implements GatewayConnector.Handler {
         positions.appendResumeMessages(connection, openingLoginNumbersByPartition::get);
         connection
                 .append(new LoginEncoder())
-                .tradingDay(options.tradingDay())
+                .tradingDay(tradingDay)
                 .loginNumber(++loginNumber)
                 .replayStart(replayStart)
                 .clientId(clientId)
@@ -234,10 +237,10 @@ final class SessionConnection implements GatewayConnector.Handler {
             terminate(authenticationFailure);
         } else if (reason == DisconnectReason.UNSUPPORTED_VERSION) {
             terminate(cause);
-        } else if (!isAdoptingLoginNumber) {
+        } else if (!isCorrectingLogin) {
             listener.onDisconnect(cause);
         }
-        isAdoptingLoginNumber = false;
+        isCorrectingLogin = false;
         authenticated = false;
     }
 
@@ -293,19 +296,35 @@ final class SessionConnection implements GatewayConnector.Handler {
         boolean hasOwnedSession = openingLoginNumbersByPartition.size() == partitionCount;
         if (rejected.reason() == LoginRejectReason.STALE_LOGIN_NUMBER && !hasOwnedSession) {
             loginNumber = rejected.loginNumber();
-            isAdoptingLoginNumber = true;
+            isCorrectingLogin = true;
+            return;
+        }
+        if (rejected.reason() == LoginRejectReason.WRONG_TRADING_DAY && tradingDay == SessionOptions.CURRENT_DAY) {
+            setTradingDay(rejected.tradingDay());
+            isCorrectingLogin = true;
             return;
         }
         terminate(
                 switch (rejected.reason()) {
                     case STALE_LOGIN_NUMBER, SUPERSEDED ->
                         "another login took over with number " + rejected.loginNumber();
-                    case WRONG_TRADING_DAY ->
-                        "tradingDay is " + options.tradingDay() + ", expected " + rejected.tradingDay();
+                    case WRONG_TRADING_DAY -> "tradingDay is " + tradingDay + ", expected " + rejected.tradingDay();
                     case INVALID_RESUME_POSITION -> "a resume position names a stream or report that does not exist";
                     case SESSION_IN_USE -> TradingSession.SESSION_IN_USE_CAUSE;
                     default -> "login rejected with reason " + rejected.reasonRaw();
                 });
+    }
+
+    private void setTradingDay(int day) {
+        tradingDay = day;
+        for (StreamPosition position : options.resumePositions()) {
+            if (position.session() != StreamPosition.OTHER_SESSIONS && position.appliesTo(day)) {
+                positions.set(position);
+            } else {
+                // The application has processed none of this day's reports in the streams that it has no position of.
+                replayStart = ReplayStart.START_OF_DAY;
+            }
+        }
     }
 
     private void withdrawStaleOrders() {

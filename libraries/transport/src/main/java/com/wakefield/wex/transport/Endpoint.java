@@ -26,7 +26,10 @@ public record Endpoint(String host, int port) {
 
     /** Parses endpoints that are separated by commas. */
     public static List<Endpoint> parseList(String text) {
-        return Arrays.stream(text.split(",", -1)).map(String::strip).map(Endpoint::parse).toList();
+        return Arrays.stream(text.split(",", -1))
+                .map(String::strip)
+                .map(Endpoint::parse)
+                .toList();
     }
 
     /** Returns whether {@code host} is a name or address of the loopback interface. */

@@ -200,8 +200,9 @@ class OrderTrackerTest {
         assertThat(quoter.getOrders())
                 .noneMatch(TrackedOrder::isPending)
                 .map(TrackedOrder::toString)
-                .containsExactlyInAnyOrderElementsOf(
-                        dropCopy.getOrders().stream().map(TrackedOrder::toString).toList());
+                .containsExactlyInAnyOrderElementsOf(dropCopy.getOrders().stream()
+                        .map(TrackedOrder::toString)
+                        .toList());
     }
 
     private OrderTracker startTracker(int session) {

@@ -66,8 +66,10 @@ class ExampleIT extends SystemTestBase {
         Account account = findAccounts(config, AccessProtocol.NATIVE).get(1);
         Process quoter = startQuoter(config, account);
         WexProcess load = startLoad("O", "--dir D --profile steady --rate 3000 --seconds 40 --sessions 1");
-        Path checkpoint = workingDirectory.resolve("state/" + account.credentials().username() + ".checkpoint");
-        load.waitWhileRunning(() -> Files.exists(checkpoint) && readQuoterState().contains("="));
+        Path checkpoint =
+                workingDirectory.resolve("state/" + account.credentials().username() + ".checkpoint");
+        load.waitWhileRunning(
+                () -> Files.exists(checkpoint) && readQuoterState().contains("="));
 
         killNodes(List.of(waitForPrimary()));
         waitForPrimary();
@@ -75,7 +77,10 @@ class ExampleIT extends SystemTestBase {
         startQuoter(config, account);
         load.expectSuccess();
 
-        String dropCopy = findAccounts(config, AccessProtocol.DROP_COPY).get(1).credentials().username();
+        String dropCopy = findAccounts(config, AccessProtocol.DROP_COPY)
+                .get(1)
+                .credentials()
+                .username();
         Map<String, Long> positions = new TreeMap<>();
         FILL.matcher(runWex("order reports --dir D --session " + dropCopy))
                 .results()

@@ -85,8 +85,8 @@ final class CheckpointStore {
         int tradingDay = input.readInt();
         List<StreamPosition> positions = new ArrayList<>();
         for (int count = input.readInt(); count > 0; count--) {
-            positions.add(
-                    new StreamPosition(input.readInt(), input.readInt(), input.readLong(), tradingDay, input.readUTF()));
+            positions.add(new StreamPosition(
+                    input.readInt(), input.readInt(), input.readLong(), tradingDay, input.readUTF()));
         }
         return new Checkpoint(tradingDay, positions, Portfolio.readFrom(input));
     }

@@ -132,7 +132,13 @@ public final class OrderTracker implements AutoCloseable {
 
     /** Enters a limit order. Requires {@link #isReady}. */
     public TrackedOrder enter(
-            long symbol, Side side, int quantity, int price, TimeInForce timeInForce, int flags, Attributes attributes) {
+            long symbol,
+            Side side,
+            int quantity,
+            int price,
+            TimeInForce timeInForce,
+            int flags,
+            Attributes attributes) {
         requireReady();
         TrackedOrder order = new TrackedOrder(sessionId, session.getNextOrderId(), symbol, side, price, quantity);
         addRequest(
