@@ -14,6 +14,7 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.nio.file.Path;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Quotes around the last trades. Arguments: GATEWAYS USER PASSWORD RELAYS USER PASSWORD STATE_DIRECTORY SYMBOL... */
 public final class Quoter {
@@ -36,7 +37,7 @@ public final class Quoter {
         loop.runUntil(() -> false, 0);
     }
 
-    private static void updateQuotes(OrderTracker orders, Book book) {
+    private static void updateQuotes(OrderTracker orders, @Nullable Book book) {
         if (book != null && book.getTradeCount() > 0) {
             int quantity = book.isStale() ? 0 : 100;
             orders.setQuote(book.getSymbol(), Side.BUY, quantity, book.getLastTradePrice() - 200);
