@@ -27,15 +27,15 @@ test=gateway.OverloadDelayTest#shouldSequenceAcceptedOrdersAtMostTheQueueLimitLa
   'Long.MAX_VALUE'
 test=gateway.DeadlineTest#shouldRefuseAnOrderOnAnIdlePartitionWhoseBackupsAreSilent \
   define_mutation admit-orders-while-the-backups-are-silent BacklogMonitor \
-  '<= limits.getMaxDelayNs()' \
-  '< Long.MAX_VALUE'
+  'measureSinceNs(dueNs) <= limits.getMaxDelayNs()' \
+  'measureSinceNs(dueNs) < Long.MAX_VALUE'
 test=ReplicationScenarioTest#shouldExpireAnOrderOfAGatewayThatHasNotHeardOfTheStall \
   define_mutation sequence-orders-in-a-stall InputBatch \
   '|| isStalled' ''
-test=gateway.QueueLimitTest#shouldRefuseAtOnceAtAnIdleGatewayWhileTheEntryOfAnotherIsOverdue \
+test=gateway.DeadlineTest#shouldLetOnlyTheFirstOrdersOfAStallOfBothBackupsWaitItOut \
   define_mutation ignore-an-overdue-entry BacklogMonitor \
-  'entries.isOverdue(loop.getRunningClock().getNowNs()) ||' \
-  ''
+  'entries.isOverdue(runningNs)' \
+  'false'
 
 # Cut links
 test=gateway.NetworkCutTest#shouldHandOverToAReachableReplicaWhenNoGatewayReachesThePrimary \
@@ -51,3 +51,8 @@ test=partition.ReplicaNodeTest#shouldSendTheSessionsStatusBeforeAReplay \
 test=gateway.OrderAttributesTest#shouldKeepEachOrdersAttributesThroughQueuesAFailoverAndAReplayFromDisk \
   define_mutation store-reports-without-attributes ReportBlock \
   'if (attributesLength == 0) {' 'if (attributesLength >= 0) {'
+
+# Late syncs
+test=gateway.OverloadDelayTest#shouldRefuseNothingAfterPausesAtAQuarterOfTheCapacity \
+  define_mutation count-a-hold-as-a-queue BacklogMonitor \
+  'heldNs += isHolding ? runningNs - pollNs : 0;' ''

@@ -1,24 +1,25 @@
 package com.wakefield.wex.gateway;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.wakefield.wex.admin.SeenEntry;
 import com.wakefield.wex.protocol.codec.OpenLinkEncoder;
 import com.wakefield.wex.protocol.history.HistoryIds;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.QueueDelayController;
 import com.wakefield.wex.transport.timing.OrderLimits;
 import java.util.List;
 import org.agrona.DirectBuffer;
 
 /** Forwards a gateway's inputs to the primary of one partition, as far as credit allows, and resends them. */
 final class InputForwarder {
+    /** Behind a full window, an order and its answer need the rest of the queue limit for the partition's queue. */
+    private static final long CONGESTED_MAX_QUEUED_NS = MICROSECONDS.toNanos(1_500);
+
     private final EventLoop loop;
     private final OrderLimits limits;
     private final PrimaryLocator locator;
-    private final QueueDelayController delayController = new QueueDelayController();
-    private final BacklogPacer backlogPacer;
     private final InputScheduler scheduler;
     private long linkId;
     private long openNumber;
@@ -28,26 +29,22 @@ final class InputForwarder {
         this.loop = loop;
         this.limits = limits;
         this.locator = locator;
-        this.backlogPacer = new BacklogPacer(loop);
-        this.window = new InputWindow(loop, limits, delayController);
+        this.window = new InputWindow(loop, limits);
         this.linkId = linkId;
-        this.scheduler = new InputScheduler(loop, delayController, () -> isPrimaryAccepting() && window.hasCredit());
+        this.scheduler = new InputScheduler(loop, this);
     }
 
     InputScheduler getScheduler() {
         return scheduler;
     }
 
-    BacklogPacer getBacklogPacer() {
-        return backlogPacer;
-    }
-
     OrderLimits getOrderLimits() {
         return limits;
     }
 
-    QueueDelayController getDelayController() {
-        return delayController;
+    /** Returns how long an order may have waited and still be held. */
+    long getMaxQueuedNs() {
+        return window.isFull() || !window.isAnswering() ? CONGESTED_MAX_QUEUED_NS : OrderLimits.MAX_QUEUED_NS;
     }
 
     long getAcknowledgedCount() {
@@ -66,8 +63,13 @@ final class InputForwarder {
                 && !primary.isStalled();
     }
 
+    /** Returns whether any session may forward an input. */
+    boolean hasCredit() {
+        return recordCredit(isPrimaryAccepting() && window.hasCredit());
+    }
+
     boolean hasCredit(int session, int pendingCount) {
-        return isPrimaryAccepting() && window.hasCredit(session, pendingCount);
+        return recordCredit(isPrimaryAccepting() && window.hasCredit(session, pendingCount));
     }
 
     /**
@@ -113,34 +115,30 @@ final class InputForwarder {
 
     /** Sends the unanswered inputs again, and then the pending ones. */
     void resendAll(ReplicaLink link) {
-        window.resendAll(link);
+        window.resendAll(link, scheduler.hasWaitingRoutes());
         scheduler.forwardPendingInputs();
         link.getConnection().flush();
     }
 
     /** The answers to the inputs up to {@code linkSequence} have been read from {@code link}. */
     void acknowledge(ReplicaLink link, long linkSequence) {
-        long firstSequence = window.getFirstSequence();
-        window.acknowledge(linkSequence);
-        backlogPacer.onAnswersRead(
-                window.getFirstSequence() - firstSequence, link.getConnection().getReadStartNs());
+        ReplicaLink primary = locator.getPrimary();
+        long replicaQueuedNs = Math.max(link.getQueuedNs(), primary == null ? 0 : primary.getQueuedNs());
+        long readDurationNs =
+                loop.getRunningClock().measureSinceNs(link.getConnection().getReadStartNs());
+        window.acknowledge(linkSequence, replicaQueuedNs + readDurationNs);
     }
 
-    /** Sizes the window for the lower of the primary's credit and {@code sourceCreditPerMs}. */
-    void updateCredit(int sourceCreditPerMs) {
-        ReplicaLink primary = locator.getPrimary();
-        if (primary != null) {
-            int creditPerMs = Math.min(primary.getCreditPerMs(), sourceCreditPerMs);
-            if (creditPerMs > 0) {
-                window.setCredit(creditPerMs, primary.getProber().getEstimator().getJitterMarginNs());
-            }
+    private boolean recordCredit(boolean hasCredit) {
+        if (!hasCredit) {
+            window.onInputHeld();
         }
+        return hasCredit;
     }
 
     /** Forgets the forwarded inputs, and starts over like a new process. */
     void reset() {
         linkId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
-        delayController.clear();
-        window = new InputWindow(loop, limits, delayController);
+        window = new InputWindow(loop, limits);
     }
 }

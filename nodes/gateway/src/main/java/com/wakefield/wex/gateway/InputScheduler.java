@@ -3,26 +3,21 @@ package com.wakefield.wex.gateway;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.QueueDelayController;
 import com.wakefield.wex.transport.Timer;
 import java.util.ArrayDeque;
-import java.util.function.BooleanSupplier;
 
 /** Serves, in round-robin order, the sessions whose inputs wait for one partition, and expires their orders. */
 final class InputScheduler {
-    static final int ROUND_ROBIN_QUANTUM = 16;
+    private static final int ROUND_ROBIN_QUANTUM = 16;
 
     private static final long EXPIRY_INTERVAL_NS = MICROSECONDS.toNanos(250);
 
-    private final QueueDelayController delayController;
-    private final BooleanSupplier hasCredit;
+    private final InputForwarder forwarder;
     private final ArrayDeque<SessionRoute> waitingRoutes = new ArrayDeque<>();
     private final Timer expiryTimer;
 
-    /** {@code hasCredit} tells whether any session may forward. */
-    InputScheduler(EventLoop loop, QueueDelayController delayController, BooleanSupplier hasCredit) {
-        this.delayController = delayController;
-        this.hasCredit = hasCredit;
+    InputScheduler(EventLoop loop, InputForwarder forwarder) {
+        this.forwarder = forwarder;
         this.expiryTimer = loop.createTimer(this::expireOrders);
     }
 
@@ -34,19 +29,20 @@ final class InputScheduler {
         }
     }
 
+    boolean hasWaitingRoutes() {
+        return !waitingRoutes.isEmpty();
+    }
+
     /** Uses all available credit for pending inputs. Afterwards, any remaining credit is free for new ones. */
     void forwardPendingInputs() {
         int idleRouteCount = 0;
-        while (idleRouteCount < waitingRoutes.size() && hasCredit.getAsBoolean()) {
+        while (idleRouteCount < waitingRoutes.size() && forwarder.hasCredit()) {
             SessionRoute route = waitingRoutes.remove();
             int forwardedCount = route.forwardPendingInputs(ROUND_ROBIN_QUANTUM);
             if (route.continueWaiting()) {
                 waitingRoutes.add(route);
                 idleRouteCount = forwardedCount == 0 ? idleRouteCount + 1 : 0;
             }
-        }
-        if (waitingRoutes.isEmpty()) {
-            delayController.onQueueEmpty();
         }
     }
 
@@ -55,9 +51,12 @@ final class InputScheduler {
             SessionRoute route = waitingRoutes.remove();
             route.expireOrders();
             if (route.continueWaiting()) {
-                addWaitingRoute(route);
+                waitingRoutes.add(route);
             }
         }
         forwardPendingInputs();
+        if (hasWaitingRoutes()) {
+            expiryTimer.schedule(EXPIRY_INTERVAL_NS);
+        }
     }
 }

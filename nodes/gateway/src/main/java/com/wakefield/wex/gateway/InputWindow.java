@@ -1,8 +1,8 @@
 package com.wakefield.wex.gateway;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.wakefield.wex.gateway.forwarding.CongestionWindow;
 import com.wakefield.wex.gateway.forwarding.InputSlots;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
@@ -26,9 +26,8 @@ import org.agrona.MutableDirectBuffer;
  * The inputs that a gateway has forwarded to one partition and whose answers have not arrived. They are resent, with
  * their waits and deadlines, on each new link to a primary, which skips those that it already has.
  *
- * <p>Their total cost is limited to the partition's credit rate times the sum of the queueing allowance, the lowest
- * recent latency and the link's jitter. So distance alone never exhausts the window. A session may have a multiple of
- * the free part in flight, so the sessions that send most leave room for the others.
+ * <p>The {@link CongestionWindow} limits their total cost. A session with less than half of its share in flight may
+ * exceed it, so an overload falls on the sessions that send most.
  */
 final class InputWindow {
     private static final int ARRIVAL_OFFSET = InputSlots.FRAME_AREA_LENGTH;
@@ -36,50 +35,47 @@ final class InputWindow {
     private static final int EARLIER_QUEUED_OFFSET = DEADLINE_OFFSET + Long.BYTES;
     private static final int SESSION_OFFSET = EARLIER_QUEUED_OFFSET + Long.BYTES;
     private static final int COST_OFFSET = SESSION_OFFSET + Integer.BYTES;
-    private static final int SLOT_LENGTH = COST_OFFSET + Integer.BYTES;
+    private static final int SEND_TIME_OFFSET = COST_OFFSET + Integer.BYTES;
+    private static final int COST_AT_SEND_OFFSET = SEND_TIME_OFFSET + Long.BYTES;
+    private static final int SLOT_LENGTH = COST_AT_SEND_OFFSET + Long.BYTES;
 
-    private static final long QUEUEING_ALLOWANCE_NS = MILLISECONDS.toNanos(2);
-    private static final int MIN_WINDOW_SIZE = 256;
+    private static final int INITIAL_SLOT_COUNT = 256;
 
-    /** One session can use 4/5 of the window, and each of n sessions 4/(4n + 1). */
-    private static final int SESSION_SHARE_OF_FREE_SIZE = 4;
-
-    // A session with more than a whole window waiting would keep its share full, as a queue in front of all others.
+    /** A session with more than any window waiting would keep a queue in front of all others, so it gets less. */
     private static final int FLOOD_SHARE_DIVISOR = 8;
-    private static final int MIN_FLOOD_SIZE = 1_024;
 
     /** A large batch is written in parts, to notice a full socket. */
     private static final int MAX_UNFLUSHED_BYTES = 32 * 1024;
-
-    /** Per round trip, after a full socket has halved the window. */
-    private static final double CONGESTION_WINDOW_GROWTH = 1.05;
 
     /** Inputs that are sent within this time share one {@code InputTime}. */
     private static final long BATCH_DURATION_NS = MICROSECONDS.toNanos(200);
 
     private final EventLoop loop;
     private final OrderLimits limits;
-    private final QueueDelayController delayController;
-    private final SlotQueue inputs = new SlotQueue(SLOT_LENGTH, MIN_WINDOW_SIZE, 1);
+    private final QueueDelayController delayController = new QueueDelayController();
+    private final SlotQueue inputs = new SlotQueue(SLOT_LENGTH, INITIAL_SLOT_COUNT, 1);
     private final InputSlots frames = new InputSlots(inputs);
 
     /** Each answer ends a step of this clock, so the partition's silences are its pauses. */
     private final RunningClock answerClock = new RunningClock(0);
 
+    private final CongestionWindow congestionWindow = new CongestionWindow();
     private final Frame frame = new Frame();
     private final OrderInputEncoder orderEncoder = new OrderInputEncoder();
     private final OrderInputDecoder orderDecoder = new OrderInputDecoder();
     private int[] costsBySession = {};
     private int totalCost;
-    private boolean hasStandingQueue;
-    private int windowSize = MIN_WINDOW_SIZE;
-    private int congestionWindowSize = Integer.MAX_VALUE;
+    private int activeSessionCount;
+
+    /** The next sequence number when an input last had to wait. */
+    private long heldSequence;
+
+    private long pauseCheckNs;
     private long batchStartNs;
 
-    InputWindow(EventLoop loop, OrderLimits limits, QueueDelayController delayController) {
+    InputWindow(EventLoop loop, OrderLimits limits) {
         this.loop = loop;
         this.limits = limits;
-        this.delayController = delayController;
     }
 
     /** Returns the sequence number of the oldest unanswered input. */
@@ -87,23 +83,30 @@ final class InputWindow {
         return inputs.getHeadSequence();
     }
 
-    /**
-     * Late answers show a queue. A silent partition may only be paused, so it gets inputs until the oldest is later
-     * than an order may be.
-     */
+    /** An input has to wait at the gateway. */
+    void onInputHeld() {
+        heldSequence = inputs.getTailSequence();
+    }
+
+    boolean isFull() {
+        return totalCost >= getSize();
+    }
+
+    /** Returns whether any session may send an input. */
     boolean hasCredit() {
-        return totalCost < windowSize
-                && !hasStandingQueue
-                && delayController.getTransitDelayNs(loop.getRunningClock().getNowNs()) <= limits.getMaxDelayNs();
+        return !isFull() && isAnswering();
     }
 
     /** Returns whether {@code session}, which has {@code pendingCount} inputs waiting, may send one. */
     boolean hasCredit(int session, int pendingCount) {
         int sessionCost = session < costsBySession.length ? costsBySession[session] : 0;
-        if (pendingCount > windowSize && sessionCost >= Math.max(MIN_FLOOD_SIZE, windowSize / FLOOD_SHARE_DIVISOR)) {
-            return false;
+        if (pendingCount > 0 && activeSessionCount > 1) {
+            int maxSize = CongestionWindow.computeMaxSize(getOldestAgeNs());
+            if (pendingCount > maxSize && sessionCost >= maxSize / FLOOD_SHARE_DIVISOR) {
+                return false;
+            }
         }
-        return sessionCost < SESSION_SHARE_OF_FREE_SIZE * (windowSize - totalCost) && hasCredit();
+        return (!isFull() || 2L * (sessionCost + 1) * (activeSessionCount + 1) <= getSize()) && isAnswering();
     }
 
     /**
@@ -126,8 +129,11 @@ final class InputWindow {
         if (session >= costsBySession.length) {
             costsBySession = Arrays.copyOf(costsBySession, 2 * session);
         }
+        activeSessionCount += costsBySession[session] == 0 ? 1 : 0;
         costsBySession[session] += cost;
         totalCost += cost;
+        buffer.putLong(slotOffset + SEND_TIME_OFFSET, loop.getRunningClock().getNowNs());
+        buffer.putInt(slotOffset + COST_AT_SEND_OFFSET, totalCost);
         if (loop.getNowNs() - batchStartNs > BATCH_DURATION_NS
                 || primary.getConnection().getPendingBytes() == 0) {
             startBatch(primary);
@@ -139,7 +145,11 @@ final class InputWindow {
         return inputs.getTailSequence() - 1;
     }
 
-    void resendAll(ReplicaLink primary) {
+    /** {@code hasBacklog} tells whether further inputs have been held. */
+    void resendAll(ReplicaLink primary, boolean hasBacklog) {
+        if (hasBacklog) {
+            congestionWindow.restart(totalCost);
+        }
         startBatch(primary);
         for (long sequence = inputs.getHeadSequence(); sequence < inputs.getTailSequence(); sequence++) {
             appendInput(primary, inputs.getOffset(sequence));
@@ -160,36 +170,71 @@ final class InputWindow {
         }
     }
 
-    void acknowledge(long linkSequence) {
+    /** The inputs up to {@code linkSequence} are answered. The nodes have measured a wait of {@code queuedNs}. */
+    void acknowledge(long linkSequence, long queuedNs) {
         if (linkSequence >= inputs.getTailSequence()) {
             throw new ProtocolException("linkSequence " + linkSequence + " was never sent");
         }
-        boolean hasAnswers = inputs.getHeadSequence() <= linkSequence;
+        if (linkSequence < inputs.getHeadSequence()) {
+            return;
+        }
+        MutableDirectBuffer buffer = inputs.getBuffer();
+        long sendNs = buffer.getLong(inputs.getOffset(linkSequence) + SEND_TIME_OFFSET);
+        int costAtSend = buffer.getInt(inputs.getOffset(linkSequence) + COST_AT_SEND_OFFSET);
         while (inputs.getHeadSequence() <= linkSequence) {
-            int cost = inputs.getBuffer().getInt(inputs.getHeadOffset() + COST_OFFSET);
-            costsBySession[inputs.getBuffer().getInt(inputs.getHeadOffset() + SESSION_OFFSET)] -= cost;
+            int cost = buffer.getInt(inputs.getHeadOffset() + COST_OFFSET);
+            int session = buffer.getInt(inputs.getHeadOffset() + SESSION_OFFSET);
+            costsBySession[session] -= cost;
+            activeSessionCount -= costsBySession[session] == 0 ? 1 : 0;
             totalCost -= cost;
             frames.removeHead();
         }
         long runningNs = loop.getRunningClock().getNowNs();
+        detectPause(runningNs);
         long latencyNs = delayController.onAcknowledge(linkSequence, runningNs);
-        if (hasAnswers) {
-            answerClock.advanceTo(runningNs);
-            long queueDelayNs = delayController.getQueueDelayNs(runningNs);
-            hasStandingQueue = answerClock.measureSinceNs(runningNs - queueDelayNs) > OrderLimits.MAX_QUEUED_NS;
-        }
         if (latencyNs >= 0) {
             loop.getStageLatencies().record(Stage.PARTITION, latencyNs);
-            congestionWindowSize = (int) Math.min(Integer.MAX_VALUE, congestionWindowSize * CONGESTION_WINDOW_GROWTH);
         }
+        congestionWindow.onAnswer(
+                costAtSend,
+                totalCost,
+                runningNs - sendNs,
+                Math.max(queuedNs, measureNetworkQueueNs(runningNs)),
+                heldSequence > linkSequence,
+                runningNs);
     }
 
-    void setCredit(int creditPerMs, long jitterMarginNs) {
-        long durationNs = QUEUEING_ALLOWANCE_NS
-                + jitterMarginNs
-                + delayController.getEstimator().getBaseRoundTripNs();
-        long creditSize = creditPerMs * durationNs / MILLISECONDS.toNanos(1);
-        windowSize = (int) Math.max(MIN_WINDOW_SIZE, Math.min(creditSize, congestionWindowSize));
+    /** Since the previous call, this process may have been paused, or the partition silent. */
+    private void detectPause(long runningNs) {
+        long startNs = Math.max(pauseCheckNs, loop.getNowNs() - limits.getMaxDelayNs());
+        long intervalNs = loop.getRunningClock().measureSinceNs(startNs);
+        long ownPauseNs = loop.getNowNs() - startNs - intervalNs;
+        congestionWindow.onPause(
+                ownPauseNs + Math.min(intervalNs, delayController.getQueueDelayNs(runningNs)), runningNs);
+        pauseCheckNs = loop.getNowNs();
+    }
+
+    /**
+     * No node measures a queue in the network, but answers keep arriving late. Jitter looks the same, so that counts as
+     * a queue only from the queue limit on.
+     */
+    private long measureNetworkQueueNs(long runningNs) {
+        answerClock.advanceTo(runningNs);
+        long lateNs = answerClock.measureSinceNs(runningNs - delayController.getQueueDelayNs(runningNs));
+        return lateNs > OrderLimits.MAX_QUEUED_NS ? lateNs : 0;
+    }
+
+    private int getSize() {
+        return congestionWindow.getSize(getOldestAgeNs());
+    }
+
+    private long getOldestAgeNs() {
+        return delayController.getOldestAgeNs(loop.getRunningClock().getNowNs());
+    }
+
+    /** A silent partition may only be paused, so it gets inputs until the oldest is later than an order may be. */
+    boolean isAnswering() {
+        return delayController.getTransitDelayNs(loop.getRunningClock().getNowNs()) <= limits.getMaxDelayNs();
     }
 
     /** An input's {@code queuedUs} counts until it is appended, and its batch's {@code InputTime} from then on. */
@@ -199,13 +244,13 @@ final class InputWindow {
         primary.getProber().requestProbe();
     }
 
-    /** Behind a full socket, the inputs of all sessions would wait in one line. Here, each session has its own. */
     private void flush(Connection connection) {
         boolean wasBlocked = connection.isWriteBlocked();
         connection.flushUnlessPaced();
         if (connection.isWriteBlocked() && !wasBlocked) {
-            congestionWindowSize = Math.max(MIN_WINDOW_SIZE, totalCost / 2);
-            windowSize = Math.min(windowSize, congestionWindowSize);
+            long runningNs = loop.getRunningClock().getNowNs();
+            detectPause(runningNs);
+            congestionWindow.onWriteBlocked(totalCost, runningNs);
         }
     }
 

@@ -143,7 +143,6 @@ final class PartitionClient implements ReplicaLink.Listener, PrimaryLocator.List
             forwarder.acknowledge(link, ack.linkSequence());
         }
         locator.onAck(link, ack);
-        forwarder.updateCredit(link.getCreditPerMs());
         sourceSelector.onAck(link, isAnswered);
         forwarder.getScheduler().forwardPendingInputs();
     }

@@ -83,7 +83,7 @@ final class ReplicaLink implements ConnectionHandler {
     private long acknowledgedSequence;
     private long progressNs;
     private long machineDelayNs;
-    private int creditPerMs;
+    private long queuedNs;
     private boolean stalled;
 
     /** {@code route} has the indices of the replicas that forward, in order, and then that of the target. */
@@ -176,9 +176,9 @@ final class ReplicaLink implements ConnectionHandler {
         return progressNs;
     }
 
-    /** Returns the credit of the last acknowledgement, or 0 before the first. */
-    int getCreditPerMs() {
-        return creditPerMs;
+    /** Returns how long inputs waited in the replica, as of its last acknowledgement. */
+    long getQueuedNs() {
+        return queuedNs;
     }
 
     /** Returns whether the replica is a primary that cannot answer new inputs in time. */
@@ -218,7 +218,7 @@ final class ReplicaLink implements ConnectionHandler {
                     acknowledgedSequence = ackDecoder.linkSequence();
                     progressNs = loop.getNowNs() - MICROSECONDS.toNanos(ackDecoder.delayUs());
                 }
-                creditPerMs = ackDecoder.creditPerMs();
+                queuedNs = MICROSECONDS.toNanos(ackDecoder.queuedUs());
                 lagDetector.setAppliedPosition(ackDecoder.appliedPosition());
                 listener.onAck(this, ackDecoder);
             }

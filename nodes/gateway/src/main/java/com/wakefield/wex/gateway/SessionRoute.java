@@ -46,7 +46,7 @@ final class SessionRoute {
     private final AttributeDecoder attributes = new AttributeDecoder();
     private final InputPredicate overduePredicate = this::isHeldTooLong;
     private final InputConsumer forwardingHandler = this::forwardPendingInput;
-    private final InputConsumer expiryHandler = (input, arrivalNs) -> refuseExpiredOrder(input);
+    private final InputConsumer expiryHandler = (input, arrivalNs) -> refuseAsBusy(input);
     private final OrderInputEncoder massCancelEncoder = new OrderInputEncoder();
     private final UnsafeBuffer massCancelInput = Frame.allocate(massCancelEncoder);
     private boolean confirmed;
@@ -58,8 +58,6 @@ final class SessionRoute {
 
     private long lastLinkSequence;
     private long maxHoldNs;
-    private long batchEndNs = Long.MIN_VALUE;
-    private int batchCancelCount;
     private boolean waiting;
     private boolean full;
     private boolean closed;
@@ -150,8 +148,7 @@ final class SessionRoute {
         while (confirmed
                 && count < maxCount
                 && pendingInputs.size() > 0
-                && forwarder.hasCredit(session, pendingInputs.size())
-                && (!pendingInputs.hasOverdueCancel() || tryAddToBatch())) {
+                && forwarder.hasCredit(session, pendingInputs.size())) {
             pendingInputs.removeOldest(forwardingHandler);
             count++;
         }
@@ -159,8 +156,7 @@ final class SessionRoute {
     }
 
     void expireOrders() {
-        boolean exceedsShare = pendingInputs.size() > InputScheduler.ROUND_ROBIN_QUANTUM;
-        maxHoldNs = forwarder.getDelayController().getMaxQueuedNs(exceedsShare);
+        maxHoldNs = forwarder.getMaxQueuedNs();
         pendingInputs.expireOrders(overduePredicate, expiryHandler);
     }
 
@@ -184,19 +180,6 @@ final class SessionRoute {
     private boolean isOverdue(OrderInputDecoder input, long arrivalNs, long maxQueuedNs) {
         long waitNs = limits.measureWaitNs(MICROSECONDS.toNanos(input.queuedUs()), arrivalNs);
         return limits.computeQueuedNs(waitNs, input.deadlineNs()) > maxQueuedNs;
-    }
-
-    /** Counts one overdue cancel, unless the current batch is full. */
-    private boolean tryAddToBatch() {
-        if (loop.getNowNs() >= batchEndNs) {
-            batchEndNs = loop.getNowNs() + BacklogPacer.BATCH_INTERVAL_NS;
-            batchCancelCount = 0;
-        }
-        if (batchCancelCount >= forwarder.getBacklogPacer().getBatchSize()) {
-            return false;
-        }
-        batchCancelCount++;
-        return true;
     }
 
     private boolean isUnusedId(RequestDecoder request, boolean knownDuplicate) {
@@ -234,11 +217,6 @@ final class SessionRoute {
             full = !full;
             output.onRouteFullChange(full);
         }
-    }
-
-    private void refuseExpiredOrder(OrderInputDecoder input) {
-        forwarder.getDelayController().onOrderExpired();
-        refuseAsBusy(input);
     }
 
     private void refuseAsBusy(OrderInputDecoder input) {

@@ -11,6 +11,7 @@ import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.transport.EventLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * The transit allowance hides no queue. Members time their accepted orders, on an idle and on an overloaded exchange.
@@ -36,6 +38,12 @@ class OverloadDelayTest {
         GATEWAY,
         SEQUENCER,
         MATCHER
+    }
+
+    private enum PausedNodes {
+        GATEWAY,
+        PRIMARY,
+        BACKUPS
     }
 
     @AutoClose
@@ -68,6 +76,57 @@ class OverloadDelayTest {
     @ExpectedFailure(bug = 415, message = "the added delay")
     void shouldAcknowledgeAcceptedOrdersAtMostTheQueueLimitLater() {
         checkAddedDelay(Bottleneck.GATEWAY, 2, Answer::answerDelayNs);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SEQUENCER, 1.2", "SEQUENCER, 3", "SEQUENCER, 10", "MATCHER, 1.2"})
+    void shouldAcknowledgeAtMostTheQueueLimitLaterAtOtherLoads(Bottleneck bottleneck, double loadFactor) {
+        checkAddedDelay(bottleneck, loadFactor, Answer::answerDelayNs);
+    }
+
+    /** Until the first answer shows the queue, up to 8,000 inputs leave, which this matcher needs 7 ms for. */
+    @Test
+    @ExpectedFailure(bug = 415, message = "the added delay")
+    void shouldAcknowledgeAtMostTheQueueLimitLaterAtTheStartOfASteepOverload() {
+        checkAddedDelay(Bottleneck.MATCHER, 10, Answer::answerDelayNs);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SEQUENCER", "MATCHER"})
+    void shouldAcceptNearlyTheCapacityAtThreeTimesThat(Bottleneck bottleneck) {
+        limitCapacity(bottleneck);
+
+        assertThat(sendOrders(3, 100).stream().filter(Answer::isAccepted).count())
+                .isGreaterThan(90 * CAPACITY_PER_MS);
+    }
+
+    /** The backlog of each pause drains in about 4 ms. */
+    @ParameterizedTest
+    @CsvSource({"GATEWAY, 0", "PRIMARY, 0", "BACKUPS, 0", "GATEWAY, 1400", "PRIMARY, 1400", "BACKUPS, 1400"})
+    void shouldRefuseNothingAfterPausesAtAQuarterOfTheCapacity(PausedNodes pausedNodes, int linkDelayUs) {
+        List<NodeConfig> allNodes = exchange.getConfig().nodes();
+        allNodes.forEach(source ->
+                allNodes.forEach(target -> exchange.getLink(source, target).setFixedDelayNs(linkDelayUs * 1_000L)));
+        exchange.runForMs(2_000);
+        limitCapacity(Bottleneck.MATCHER);
+        List<NodeConfig> nodes = switch (pausedNodes) {
+            case GATEWAY -> List.of(exchange.getGateway(0));
+            case PRIMARY -> List.of(exchange.getPrimary(0));
+            case BACKUPS -> exchange.getBackups(0);
+        };
+        EventLoop loop = exchange.getSimulation().startProcess("test").getLoop();
+        for (long startMs = 100; startMs < 300; startMs += 60) {
+            loop.createTimer(() -> exchange.pauseNodes(nodes)).schedule(MILLISECONDS.toNanos(startMs));
+            loop.createTimer(() ->
+                            nodes.forEach(node -> exchange.getProcess(node).resume()))
+                    .schedule(MILLISECONDS.toNanos(startMs + 15));
+        }
+
+        List<Answer> answers = sendOrders(0.25, 350);
+
+        assertThat(answers.stream().filter(answer -> !answer.isAccepted()).count())
+                .isZero();
+        assertThat(computeP99(answers, Answer::answerDelayNs)).isGreaterThan(MILLISECONDS.toNanos(12));
     }
 
     private void checkAddedDelay(Bottleneck bottleneck, double loadFactor, ToLongFunction<Answer> delay) {

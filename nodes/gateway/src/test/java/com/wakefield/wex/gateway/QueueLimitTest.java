@@ -30,6 +30,9 @@ import org.junit.jupiter.params.provider.CsvSource;
  * effect.
  */
 class QueueLimitTest {
+    /** A deadline is converted early, by up to the delay of a probe's reply. */
+    private static final int MAX_LINK_DELAY_US = 150;
+
     @AutoClose
     private final TestExchange exchange = TestExchange.createWithAllowanceMs(0);
 
@@ -88,14 +91,14 @@ class QueueLimitTest {
         exchange.runForMs(3);
         long newOrderId = member.sendOrder(ACME);
         exchange.runForMs(3);
-        int wakeUpUs = resumePrimary();
+        int errorUs = resumePrimary() + MAX_LINK_DELAY_US;
 
         ReportDecoder refusal = member.waitForAnswer(oldOrderId);
         assertThat(refusal.reportType()).isEqualTo(BUSY);
         assertThat(refusal.reportSequence()).isEqualTo(2);
-        assertThat(refusal.queuedUs()).isBetween(5_001, 6_000 + wakeUpUs);
+        assertThat(refusal.queuedUs()).isBetween(5_001, 6_000 + errorUs);
         assertThat(member.waitForAnswer(newOrderId).reportType()).isEqualTo(ACCEPTED);
-        assertThat(member.waitForAnswer(newOrderId).queuedUs()).isBetween(2_000, 3_000 + wakeUpUs);
+        assertThat(member.waitForAnswer(newOrderId).queuedUs()).isBetween(2_000, 3_000 + errorUs);
         exchange.waitForAnswers(dropCopy);
         assertThat(dropCopy.getReportTypes()).containsExactly(ACCEPTED, BUSY, ACCEPTED);
     }
@@ -109,11 +112,11 @@ class QueueLimitTest {
         exchange.runForMs(2);
         gateway.resume();
         exchange.runForMs(2);
-        primary.resume();
+        int errorUs = resumePrimary() + MAX_LINK_DELAY_US;
 
         ReportDecoder answer = member.waitForAnswer(orderId);
         assertThat(answer.reportType()).isEqualTo(expectedType);
-        assertThat(answer.queuedUs() - earlierQueuedUs).isBetween(3_500, 4_100);
+        assertThat(answer.queuedUs() - earlierQueuedUs).isBetween(3_500, 4_000 + errorUs);
     }
 
     @Test

@@ -26,12 +26,10 @@ import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
 
-/** A replica's end of one gateway's connection: inputs in; reports, acknowledgements and credit out. */
+/** A replica's end of one gateway's connection: inputs in; reports and acknowledgements out. */
 final class GatewayLink {
     /** An acknowledgement is added to any other output. Without any, it needs a write and is sent this often. */
     private static final long ACK_INTERVAL_NS = MILLISECONDS.toNanos(2);
-
-    private static final long ACTIVITY_TIMEOUT_NS = MILLISECONDS.toNanos(20);
 
     private final EventLoop loop;
     private final Replica<PartitionState> replica;
@@ -49,7 +47,6 @@ final class GatewayLink {
     private long matchedSequence;
     private long matchedNs;
     private long nextAckNs;
-    private long activeUntilNs;
     private boolean announcedStall;
 
     GatewayLink(
@@ -71,21 +68,18 @@ final class GatewayLink {
         this.wakeUpTimer = loop.createTimer(() -> {});
     }
 
-    /** Returns whether the gateway has sent orders recently, and so needs a share of the partition's capacity. */
-    boolean isActive(long nowNs) {
-        return nowNs < activeUntilNs;
-    }
-
     ReportSender getReportSender() {
         return reportSender;
     }
 
+    /** See {@link InputReceiver#releaseHeldOrders}. */
+    void releaseHeldOrders() {
+        inputReceiver.releaseHeldOrders();
+    }
+
     void onFrame(Frame frame) {
         switch (frame.getType()) {
-            case OrderInputDecoder.TEMPLATE_ID -> {
-                activeUntilNs = loop.getNowNs() + ACTIVITY_TIMEOUT_NS;
-                inputReceiver.onOrderInput(frame, connection.getArrivalNs());
-            }
+            case OrderInputDecoder.TEMPLATE_ID -> inputReceiver.onOrderInput(frame, connection.getArrivalNs());
             case InputTimeDecoder.TEMPLATE_ID -> inputReceiver.onInputTime(frame.decode(timeDecoder));
 
             case LoginInputDecoder.TEMPLATE_ID -> inputReceiver.onLoginInput(frame, connection);
@@ -110,14 +104,14 @@ final class GatewayLink {
         }
     }
 
-    int doWork(long nowNs, int creditPerMs, boolean stalled) {
+    int doWork(long nowNs, long matcherDelayNs, boolean stalled) {
         if (announcedStall != stalled) {
             announcedStall = stalled;
             connection.append(stallEncoder).stalled(Booleans.encode(stalled));
         }
-        int workCount = reportSender.doWork();
+        int workCount = inputReceiver.doWork() + reportSender.doWork();
         if (acknowledgedPosition != replica.getAppliedPosition()) {
-            acknowledge(nowNs, creditPerMs);
+            acknowledge(nowNs, matcherDelayNs);
         }
         return workCount;
     }
@@ -158,7 +152,7 @@ final class GatewayLink {
         acknowledgedPosition = -1;
     }
 
-    private void acknowledge(long nowNs, int creditPerMs) {
+    private void acknowledge(long nowNs, long matcherDelayNs) {
         if (connection.isWriteBlocked()
                 || (!reportSender.hasSessions() && replica.getServingRole() != ReplicaRole.PRIMARY)) {
             return;
@@ -174,7 +168,7 @@ final class GatewayLink {
                     .linkSequence(linkSequence)
                     .appliedEpoch(replica.getAppliedEpoch())
                     .appliedPosition(replica.getAppliedPosition())
-                    .creditPerMs(creditPerMs)
+                    .queuedUs(Requests.toQueuedUs(inputReceiver.getRecentWaitNs() + matcherDelayNs))
                     .delayUs(Requests.toQueuedUs(nowNs - matchedNs));
             acknowledgedSequence = linkSequence;
             nextAckNs = nowNs + ACK_INTERVAL_NS;

@@ -1,5 +1,7 @@
 package com.wakefield.wex.partition;
 
+import com.wakefield.wex.partition.admission.BacklogMonitor;
+import com.wakefield.wex.partition.admission.HeldOrders;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Frame;
@@ -26,6 +28,7 @@ final class InputReceiver {
 
     private final Sequencer sequencer;
     private final LoginFilter loginFilter;
+    private final HeldOrders heldOrders;
     private final OrderInputDecoder orderDecoder = new OrderInputDecoder();
     private final LoginInputDecoder loginDecoder = new LoginInputDecoder();
     private final AttributeDecoder attributes = new AttributeDecoder();
@@ -35,8 +38,15 @@ final class InputReceiver {
     private long nextLinkSequence;
     private long sentNs;
     private long upstreamQueuedNs;
+    private long recentWaitNs;
 
-    InputReceiver(EventLoop loop, Replica<PartitionState> replica, Sequencer sequencer, LoginFilter loginFilter) {
+    InputReceiver(
+            EventLoop loop,
+            Replica<PartitionState> replica,
+            Sequencer sequencer,
+            LoginFilter loginFilter,
+            BacklogMonitor backlog) {
+        this.heldOrders = new HeldOrders(backlog, this::append);
         this.loginFilter = loginFilter;
         this.loop = loop;
 
@@ -45,12 +55,19 @@ final class InputReceiver {
     }
 
     void onOpenLink(Frame frame) {
+        heldOrders.releaseAll();
         OpenLinkDecoder openLink = frame.decode(new OpenLinkDecoder());
         epoch = openLink.epoch();
+        recentWaitNs = 0;
         nextLinkSequence = openLink.nextLinkSequence();
         replica.verifySeenEntry(new SavedEntry(
                 openLink.seenEpoch(), openLink.seenPosition(), HistoryIds.decodePayload(frame, openLink)));
         progress = replica.canAppend(epoch) ? sequencer.getProgress(openLink.linkId()) : null;
+    }
+
+    /** Call this before handling a message that must not overtake the link's orders. */
+    void releaseHeldOrders() {
+        heldOrders.releaseAll();
     }
 
     void onLoginRenewal(int session) {
@@ -68,6 +85,11 @@ final class InputReceiver {
         }
     }
 
+    /** Returns how long the last order had waited when it was read, since the gateway forwarded it. */
+    long getRecentWaitNs() {
+        return recentWaitNs;
+    }
+
     void onInputTime(InputTimeDecoder time) {
         sentNs = time.sentNs();
         upstreamQueuedNs = time.queuedNs();
@@ -83,12 +105,22 @@ final class InputReceiver {
                 attributes.isValidForOrder()
                         ? input.getLength() - Requests.INPUT_FRAME_LENGTH - attributes.getLength()
                         : attributes.getLength());
-        append(input, Math.max(socketArrivalNs - upstreamQueuedNs, sentNs));
+        long waitStartNs = Math.max(socketArrivalNs - upstreamQueuedNs, sentNs);
+        recentWaitNs = loop.getRunningClock().measureSinceNs(waitStartNs);
+        if (!heldOrders.tryHold(input, recentWaitNs)) {
+            append(input, waitStartNs);
+        }
+    }
+
+    /** Returns the number of held orders that this call has passed to the sequencer. */
+    int doWork() {
+        return heldOrders.releaseBatch();
     }
 
     void onLoginInput(Frame input, Connection link) {
         CancelOnDisconnect.checkGracePeriodMs(input.decode(loginDecoder).cancelOnDisconnectMs());
         checkInput(input, loginDecoder.session(), input.getPayloadLength(loginDecoder));
+        heldOrders.releaseAll();
         append(replica.canAppend(epoch) ? loginFilter.filterInput(input, loginDecoder, link) : input);
     }
 

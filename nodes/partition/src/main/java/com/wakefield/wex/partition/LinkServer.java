@@ -35,11 +35,9 @@ final class LinkServer implements Acceptor {
     private final BacklogMonitor backlog;
     private final LoginFilter loginFilter;
     private final GatewayRoutes gatewayRoutes;
-    private final CreditController credit = new CreditController();
     private final List<Connection> connections = new ArrayList<>();
     private final List<GatewayLink> gatewayLinks = new ArrayList<>();
     private final LinkProbeReplyEncoder probeReplyEncoder = new LinkProbeReplyEncoder();
-    private int activeLinkCount;
     private int forwarderCount;
     private long deliveredPosition;
 
@@ -91,17 +89,11 @@ final class LinkServer implements Acceptor {
             return 0;
         }
         int workCount = 0;
-        credit.updateCredit(
-                loop.getRunningClock().getNowNs(),
-                replica.getStateMachine().getLinkInputCount(),
-                replica.getAppliedPosition() == replica.getSavedPosition());
-        int creditPerMs = Math.max(1, credit.getCreditPerMs() / Math.max(1, activeLinkCount));
         boolean stalled = backlog.poll();
-        activeLinkCount = 0;
+        long matcherDelayNs = backlog.getMatcherAgeNs();
         for (int index = 0; index < gatewayLinks.size(); index++) {
             GatewayLink link = gatewayLinks.get(index);
-            workCount += link.doWork(nowNs, creditPerMs, stalled);
-            activeLinkCount += link.isActive(nowNs) ? 1 : 0;
+            workCount += link.doWork(nowNs, matcherDelayNs, stalled);
             if (link.getReportSender().pollDelivery()) {
                 deliveredPosition = replica.getAppliedPosition();
             }
@@ -140,9 +132,12 @@ final class LinkServer implements Acceptor {
                 follower.onFrame(connection, frame);
             } else if (frame.getType() == OpenLinkDecoder.TEMPLATE_ID) {
                 long linkId = frame.decode(new OpenLinkDecoder()).linkId();
-                InputReceiver receiver = new InputReceiver(loop, replica, sequencer, loginFilter);
+                InputReceiver receiver = new InputReceiver(loop, replica, sequencer, loginFilter, backlog);
                 gatewayLink = new GatewayLink(loop, replica, connection, linkId, receiver, subscriptions);
                 gatewayLinks.add(gatewayLink);
+                // Otherwise a whole window would be read before the first of its entries is replicated.
+                connection.enableReadQuota();
+                connection.prioritize();
                 onGatewayFrame(gatewayLink, connection, frame);
             } else if (frame.getType() == ForwardLinkDecoder.TEMPLATE_ID) {
                 connections.remove(connection);
@@ -184,6 +179,8 @@ final class LinkServer implements Acceptor {
                 return;
             }
             if (frame.getType() == LoginPresenceDecoder.TEMPLATE_ID) {
+                // Cancel on disconnect must follow the orders of its login.
+                link.releaseHeldOrders();
                 gatewayRoutes.onLoginPresence(connection, frame.decode(new LoginPresenceDecoder()));
                 return;
             }

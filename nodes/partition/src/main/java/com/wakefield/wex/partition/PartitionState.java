@@ -71,7 +71,6 @@ public final class PartitionState implements StateMachine {
     private @Nullable OutputAppender output;
     private @Nullable Listener listener;
     private long stateHash;
-    private long linkInputCount;
 
     /** Creates a state that matches on {@code matcherExecutor}, or on the calling thread if that is null. */
     public PartitionState(@Nullable Executor matcherExecutor) {
@@ -141,11 +140,6 @@ public final class PartitionState implements StateMachine {
     /** Returns the sequence number of the last applied input of a gateway link, or 0. */
     long getLinkSequence(long linkId) {
         return sequencesByLinkId.getOrDefault(linkId, 0);
-    }
-
-    /** Returns how many inputs of gateways this object has applied. A snapshot does not restore it. */
-    long getLinkInputCount() {
-        return linkInputCount;
     }
 
     @Override
@@ -242,7 +236,6 @@ public final class PartitionState implements StateMachine {
     private void onControlInput(long timestampNs, Frame input) {
         if (input.getType() == LinkProgressInputDecoder.TEMPLATE_ID) {
             input.decode(progressDecoder);
-            linkInputCount += progressDecoder.linkSequence() - getLinkSequence(progressDecoder.linkId());
             sequencesByLinkId.put(progressDecoder.linkId(), progressDecoder.linkSequence());
         } else if (input.getType() == LoginInputDecoder.TEMPLATE_ID) {
             onLogin(input.decode(loginDecoder));

@@ -6,15 +6,23 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.QueueDelayController;
 import com.wakefield.wex.transport.timing.OrderLimits;
 
-/** Measures the queue behind a primary's sequencer: the entries that are journaled and not yet matched. */
+/**
+ * Measures what lies behind the sequencer: the entries that are journaled and not yet matched. A primary admits no
+ * order while the oldest is 5 ms later than usual. If the matcher's queue is the cause, it refuses them. A late sync or
+ * a paused thread is no queue, so then it <i>holds</i> them, and only their deadline runs.
+ */
 public final class BacklogMonitor {
     private final EventLoop loop;
     private final Replica<?> replica;
-
     private final OrderLimits limits;
     private final QueueDelayController entries;
+    private final MatcherQueue matcherQueue = new MatcherQueue();
     private long endPosition;
     private long matcherCaughtUpNs;
+    private long pollNs;
+    private long heldNs;
+    private boolean isOverdue;
+    private boolean isHolding;
 
     public BacklogMonitor(EventLoop loop, Replica<?> replica, OrderLimits limits) {
         this.limits = limits;
@@ -28,15 +36,23 @@ public final class BacklogMonitor {
 
     public void onServingRoleChange() {
         entries.clear();
+        matcherQueue.clear();
         endPosition = replica.getEndPosition();
+        isOverdue = false;
+        isHolding = false;
     }
 
-    /** Call this after applying entries. Returns whether gateways should hold their inputs. */
+    /**
+     * Call this after applying entries. Returns whether gateways should stop forwarding, because orders are refused.
+     */
     public boolean poll() {
+        long runningNs = loop.getRunningClock().getNowNs();
+        heldNs += isHolding ? runningNs - pollNs : 0;
+        pollNs = runningNs;
+        matcherQueue.update(replica.getSavedPosition(), replica.getAppliedPosition(), runningNs);
         if (replica.getServingRole() != ReplicaRole.PRIMARY) {
             return false;
         }
-        long runningNs = loop.getRunningClock().getNowNs();
         if (replica.getEndPosition() > endPosition) {
             endPosition = replica.getEndPosition();
             entries.onSend(endPosition, runningNs);
@@ -45,23 +61,37 @@ public final class BacklogMonitor {
         if (replica.getAppliedPosition() == replica.getSavedPosition()) {
             matcherCaughtUpNs = runningNs;
         }
-        return isStalled();
+        isOverdue = entries.isOverdue(runningNs);
+        isHolding = isOverdue
+                && matcherQueue.getAgeNs() <= OrderLimits.MAX_QUEUED_NS
+                && entries.getQueueDelayNs(runningNs) <= limits.getMaxDelayNs()
+                && hasBackup();
+        return isStalled() && !isHolding;
     }
 
-    /** Returns for how long the matcher has been behind, beyond what is usual. A new order waits about as long. */
+    /** Returns how long the matcher's next entry has waited for it. */
+    public long getMatcherAgeNs() {
+        return matcherQueue.getAgeNs();
+    }
+
+    /** Returns about how long a new order would wait for the matcher. */
     long getMatcherDelayNs() {
-        long runningNs = loop.getRunningClock().getNowNs();
-        return replica.getAppliedPosition() == replica.getSavedPosition()
-                ? 0
-                : Math.min(entries.getQueueDelayNs(runningNs), runningNs - matcherCaughtUpNs);
+        return Math.min(matcherQueue.getAgeNs(), matcherQueue.estimateDrainNs());
     }
 
-    /**
-     * Returns whether no order is admitted: the oldest unmatched entry is overdue, or no backup can make the second
-     * copy.
-     */
+    /** Returns whether new orders should wait in {@link HeldOrders}. */
+    boolean isHolding() {
+        return isHolding;
+    }
+
+    /** Returns the event loop's running time, less the time for which orders were held. */
+    long getAdmissionTimeNs() {
+        return (isHolding ? pollNs : loop.getRunningClock().getNowNs()) - heldNs;
+    }
+
+    /** Returns whether no order is admitted: the oldest unmatched entry is overdue, or no backup can make a copy. */
     boolean isStalled() {
-        return entries.isOverdue(loop.getRunningClock().getNowNs()) || !hasBackup();
+        return isOverdue || !hasBackup();
     }
 
     /** Returns whether a backup can make the second copy: its next heartbeat is no later than an order may be. */

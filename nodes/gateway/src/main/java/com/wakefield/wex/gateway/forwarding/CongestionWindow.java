@@ -1,0 +1,100 @@
+package com.wakefield.wex.gateway.forwarding;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * The limit on the cost of the inputs that a gateway has in flight to one partition. It applies only once the nodes
+ * measure a queue, on their running clocks. So distance, a late sync or a pause never lowers it.
+ *
+ * <p>All that was in flight when an input was sent has been answered within that input's latency. Scaling that cost to
+ * the latency with a queue of {@link #TARGET_QUEUE_NS} gives the size that keeps the bottleneck busy, as in FAST TCP.
+ * The rest of an overload waits at the gateway, where it is shared fairly and is cheap to refuse.
+ */
+public final class CongestionWindow {
+    /** Leaves the rest of the queue limit for the wait at the gateway, and for the iterations on an answer's way. */
+    public static final long TARGET_QUEUE_NS = MICROSECONDS.toNanos(1_500);
+
+    /** Each gateway adds this to its size, so the shares of the gateways converge. */
+    static final int MIN_SIZE = 32;
+
+    /** Before the first sign of a queue, a burst goes out no faster than a partition could match it. */
+    private static final long MAX_COST_PER_MS = 4_000;
+
+    private static final long MAX_BURST_NS = MILLISECONDS.toNanos(2);
+
+    /** A shorter pause leaves less than the target in the queue. */
+    private static final long MIN_PAUSE_NS = 2 * TARGET_QUEUE_NS;
+
+    private static final long MAX_DRAIN_NS = MILLISECONDS.toNanos(25);
+    private static final int UNLIMITED = Integer.MAX_VALUE;
+    private static final int RESTART_FACTOR = 4;
+
+    private int size = UNLIMITED;
+    private boolean isSlowStart;
+    private long drainEndNs = Long.MIN_VALUE;
+
+    /** Returns the limit while the oldest input in flight has the age {@code oldestAgeNs}. */
+    public int getSize(long oldestAgeNs) {
+        return Math.min(size, computeMaxSize(oldestAgeNs));
+    }
+
+    /** Returns the limit of a window that has seen no queue. */
+    public static int computeMaxSize(long oldestAgeNs) {
+        return (int) Math.min(UNLIMITED, MAX_COST_PER_MS * (MAX_BURST_NS + oldestAgeNs) / MILLISECONDS.toNanos(1));
+    }
+
+    /**
+     * Adjusts the size to an answered input. A queue that shrinks by itself does not lower it.
+     *
+     * @param costAtSend the cost in flight when it was sent, its own included
+     * @param cost the cost in flight now
+     * @param queuedNs the part of {@code latencyNs} that it has waited in running nodes
+     * @param wasFull whether an input has had to wait since it was sent
+     */
+    public void onAnswer(int costAtSend, int cost, long latencyNs, long queuedNs, boolean wasFull, long nowNs) {
+        long pathNs = Math.max(0, latencyNs - queuedNs);
+        long targetSize = MIN_SIZE + costAtSend * (pathNs + TARGET_QUEUE_NS) / Math.max(1, pathNs + queuedNs);
+        if (queuedNs > TARGET_QUEUE_NS) {
+            if (wasFull || (cost >= costAtSend && nowNs >= drainEndNs)) {
+                setSize(targetSize);
+                isSlowStart = false;
+            }
+        } else if (!wasFull) {
+            setSize(2L * size);
+        } else {
+            long doubledSize = MIN_SIZE + 2L * costAtSend;
+            setSize(Math.max(size, isSlowStart ? doubledSize : Math.min(doubledSize, targetSize)));
+        }
+    }
+
+    /**
+     * No answer has been handled for {@code durationNs}. The backlog of such a pause is no overload, if it drains in as
+     * long again. Holding orders meanwhile would only leave the partition idle at the next late acknowledgement.
+     */
+    public void onPause(long durationNs, long nowNs) {
+        if (durationNs > MIN_PAUSE_NS) {
+            drainEndNs = Math.max(drainEndNs, nowNs + Math.min(durationNs, MAX_DRAIN_NS));
+        }
+    }
+
+    /**
+     * The socket is full with {@code cost} in flight. Behind it, the inputs of all sessions would wait in one queue.
+     */
+    public void onWriteBlocked(int cost, long nowNs) {
+        if (nowNs >= drainEndNs) {
+            setSize(Math.min(size, Math.max(MIN_SIZE, cost / 2)));
+            isSlowStart = false;
+        }
+    }
+
+    /** Cancels have been held during an outage, with {@code cost} in flight. They must not leave in one burst. */
+    public void restart(int cost) {
+        setSize(Math.min(size, MIN_SIZE + (long) RESTART_FACTOR * cost));
+        isSlowStart = true;
+    }
+
+    private void setSize(long newSize) {
+        size = (int) Math.min(UNLIMITED, newSize);
+    }
+}
