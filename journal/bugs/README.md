@@ -351,3 +351,4 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [422](422-relay-keeps-a-void-book.md) | fixed | A relay that outlives a restore of copied files keeps a void book |
 | [423](423-restore-repeats-an-itch-session-name.md) | fixed | One restore in 26 repeats the ITCH session name |
 | [424](424-order-command-skips-the-resume-check.md) | fixed | After a restore of copied files, `wex order` disables the check of a member's resume position |
+| [430](430-backup-serves-a-forked-history.md) | fixed | After a restore under running gateways, members get reports of another history |

@@ -112,3 +112,6 @@ test=gateway.SourceChangeTest#shouldDeliverAFillThatTheOldSourceHasNotSent \
 test=gateway.SourceChangeTest#shouldDeliverAFillThatTheNewSourceNoLongerCaches \
   define_mutation assume-that-all-frames-are-cached LiveFrameCache \
   'return position >= cachedPosition;' 'return true;'
+test=gateway.ResumeAfterRestoreTest#shouldPassOnNoReportOfAnotherHistoryBeforeTheSetHalts \
+  define_mutation read-an-unconfirmed-history ReportSourceSelector \
+  '!hasConfirmedHistory(backup, primaries)' 'false'

@@ -112,6 +112,11 @@ final class ReportRouter {
         return source;
     }
 
+    /** Returns the histories of the latest source. */
+    List<Long> getHistoryIds() {
+        return historyIds;
+    }
+
     /** Returns how often a replica has become the source. */
     long getSourceChangeCount() {
         return startNumber;

@@ -67,7 +67,9 @@ final class ReportSourceSelector {
         epoch = currentEpoch;
         List<ReplicaLink> candidates = links.findLinks(ReplicaRole.BACKUP, epoch);
         Collections.rotate(candidates, gatewayIndex);
-        candidates.addAll(links.findLinks(ReplicaRole.PRIMARY, epoch));
+        List<ReplicaLink> primaries = links.findLinks(ReplicaRole.PRIMARY, epoch);
+        candidates.removeIf(backup -> !hasConfirmedHistory(backup, primaries));
+        candidates.addAll(primaries);
         candidates.sort(PREFERENCE);
         if (substitute != null && !(candidates.contains(substitute) && isHealthy(substitute))) {
             substitute = null;
@@ -97,6 +99,17 @@ final class ReportSourceSelector {
 
     private static boolean isHealthy(ReplicaLink link) {
         return link.isResponsive() && !link.getLagDetector().isLagging();
+    }
+
+    /**
+     * A new history may have forked before reports that members have. Only a primary checks that, when a link opens,
+     * and then halts the set.
+     */
+    private boolean hasConfirmedHistory(ReplicaLink backup, List<ReplicaLink> primaries) {
+        return router.getHistoryIds().isEmpty()
+                || backup.getHistoryIds().equals(router.getHistoryIds())
+                || primaries.stream()
+                        .anyMatch(primary -> primary.getHistoryIds().equals(backup.getHistoryIds()));
     }
 
     private void watchAck(ReplicaLink link) {

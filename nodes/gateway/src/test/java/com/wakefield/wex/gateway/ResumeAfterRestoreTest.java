@@ -17,6 +17,7 @@ import com.wakefield.wex.protocol.LoginFlags;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.testsupport.SimulatedDisk;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -191,6 +192,40 @@ class ResumeAfterRestoreTest {
 
         assertThat(buyer.getDisconnectCount()).isOne();
         assertThat(buyer.getReportTypes()).hasSize(2 * REPORTS_PER_BLOCK).endsWith(FILLED);
+    }
+
+    /** The primary halts the set when it learns what a gateway has seen. The backups hear from that gateway earlier. */
+    @Test
+    void shouldPassOnNoReportOfAnotherHistoryBeforeTheSetHalts() {
+        List<NodeConfig> replicas = exchange.getReplicas(0);
+        List<SimulatedDisk.Image> longerImages = new ArrayList<>();
+        enterOrders(buyer, Side.BUY, 1, 1, 100);
+        restoreReplicas(List.of(), () -> {
+            enterOrders(buyer, Side.BUY, 2, 3, 100);
+            replicas.forEach(replica -> longerImages.add(getDisk(replica).createImage()));
+        });
+        assertThat(buyer.getReportTypes()).containsExactly(ACCEPTED, ACCEPTED, ACCEPTED, NOTICE);
+
+        for (NodeConfig replica : replicas) {
+            exchange.getProcess(replica).crash();
+            getDisk(replica).restoreImage(longerImages.get(replicas.indexOf(replica)));
+        }
+        List<NodeConfig> gateways = exchange.getConfig().getNodes(NodeKind.GATEWAY);
+        exchange.pauseNodes(gateways);
+        List<RuntimeException> failures = new ArrayList<>();
+        for (NodeConfig replica : replicas) {
+            exchange.start(replica);
+            exchange.getProcess(replica).setFailureHandler(failures::add);
+        }
+        exchange.runForMs(500);
+        NodeConfig primary = exchange.getPrimary(0);
+        Stream.concat(gateways.stream(), replicas.stream())
+                .forEach(node -> exchange.getLink(node, primary).setFixedDelayNs(20_000_000));
+        gateways.forEach(gateway -> exchange.getProcess(gateway).resume());
+        exchange.runForMs(3_000);
+
+        assertThat(failures).isNotEmpty();
+        assertThat(buyer.getReportTypes()).containsExactly(ACCEPTED, ACCEPTED, ACCEPTED, NOTICE);
     }
 
     private List<StreamPosition> getBuyersNumbers() {
