@@ -31,7 +31,6 @@ final class GatewayLink {
     /** An acknowledgement is added to any other output. Without any, it needs a write and is sent this often. */
     private static final long ACK_INTERVAL_NS = MILLISECONDS.toNanos(2);
 
-    private final EventLoop loop;
     private final Replica<PartitionState> replica;
     private final Connection connection;
     private final long linkId;
@@ -59,7 +58,6 @@ final class GatewayLink {
         if (linkId <= 0) {
             throw new ProtocolException("linkId " + linkId + " is not positive");
         }
-        this.loop = loop;
         this.replica = replica;
         this.connection = connection;
         this.linkId = linkId;

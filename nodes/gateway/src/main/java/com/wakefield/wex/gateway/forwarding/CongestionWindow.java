@@ -26,13 +26,18 @@ public final class CongestionWindow {
     /** A shorter pause leaves less than the target in the queue. */
     private static final long MIN_PAUSE_NS = 2 * TARGET_QUEUE_NS;
 
-    private static final long MAX_DRAIN_NS = MILLISECONDS.toNanos(25);
+    private static final long MAX_PAUSE_NS = MILLISECONDS.toNanos(25);
+    private static final long PAUSE_RETENTION_NS = MILLISECONDS.toNanos(2_000);
     private static final int UNLIMITED = Integer.MAX_VALUE;
     private static final int RESTART_FACTOR = 4;
 
     private int size = UNLIMITED;
     private boolean isSlowStart;
-    private long drainEndNs = Long.MIN_VALUE;
+    private long pauseNs;
+    private long pauseEndNs;
+
+    /** Since when every answer has shown a queue, in the partition or at this gateway. */
+    private long queueStartNs = Long.MAX_VALUE;
 
     /** Returns the limit while the oldest input in flight has the age {@code oldestAgeNs}. */
     public int getSize(long oldestAgeNs) {
@@ -56,11 +61,13 @@ public final class CongestionWindow {
         long pathNs = Math.max(0, latencyNs - queuedNs);
         long targetSize = MIN_SIZE + costAtSend * (pathNs + TARGET_QUEUE_NS) / Math.max(1, pathNs + queuedNs);
         if (queuedNs > TARGET_QUEUE_NS) {
-            if (wasFull || (cost >= costAtSend && nowNs >= drainEndNs)) {
+            queueStartNs = Math.min(queueStartNs, nowNs);
+            if ((wasFull || cost >= costAtSend) && nowNs - queueStartNs >= getRecentPauseNs(nowNs)) {
                 setSize(targetSize);
                 isSlowStart = false;
             }
         } else if (!wasFull) {
+            queueStartNs = Long.MAX_VALUE;
             setSize(2L * size);
         } else {
             long doubledSize = MIN_SIZE + 2L * costAtSend;
@@ -69,12 +76,15 @@ public final class CongestionWindow {
     }
 
     /**
-     * No answer has been handled for {@code durationNs}. The backlog of such a pause is no overload, if it drains in as
-     * long again. Holding orders meanwhile would only leave the partition idle at the next late acknowledgement.
+     * No answer has been handled for {@code durationNs}. Where this path pauses, so do other gateways and members,
+     * whose backlogs look like the start of an overload. So a queue then lowers the size only if it outlasts such a
+     * pause.
      */
     public void onPause(long durationNs, long nowNs) {
         if (durationNs > MIN_PAUSE_NS) {
-            drainEndNs = Math.max(drainEndNs, nowNs + Math.min(durationNs, MAX_DRAIN_NS));
+            // The longest pause counts, and fades with each shorter one.
+            pauseNs = Math.min(MAX_PAUSE_NS, Math.max(durationNs, getRecentPauseNs(nowNs) * 7 / 8));
+            pauseEndNs = nowNs;
         }
     }
 
@@ -82,7 +92,7 @@ public final class CongestionWindow {
      * The socket is full with {@code cost} in flight. Behind it, the inputs of all sessions would wait in one queue.
      */
     public void onWriteBlocked(int cost, long nowNs) {
-        if (nowNs >= drainEndNs) {
+        if (nowNs - pauseEndNs >= getRecentPauseNs(nowNs)) {
             setSize(Math.min(size, Math.max(MIN_SIZE, cost / 2)));
             isSlowStart = false;
         }
@@ -92,6 +102,12 @@ public final class CongestionWindow {
     public void restart(int cost) {
         setSize(Math.min(size, MIN_SIZE + (long) RESTART_FACTOR * cost));
         isSlowStart = true;
+        // This backlog is known to be long.
+        pauseNs = 0;
+    }
+
+    private long getRecentPauseNs(long nowNs) {
+        return nowNs - pauseEndNs < PAUSE_RETENTION_NS ? pauseNs : 0;
     }
 
     private void setSize(long newSize) {
