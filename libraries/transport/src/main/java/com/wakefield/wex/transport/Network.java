@@ -32,11 +32,17 @@ public interface Network {
     Socket connect(Endpoint endpoint);
 
     /**
-     * Opens a server's UDP socket.
+     * Opens a server's UDP socket. Up to {@link #getSenderThreadCount} may share an endpoint, and any of them then
+     * receives a datagram.
      *
      * @throws java.io.UncheckedIOException if {@code endpoint} cannot be bound
      */
     DatagramSocket bindDatagramSocket(Endpoint endpoint);
+
+    /** Returns how many threads should send a busy server's datagrams, each with its own socket; 0 for the loop. */
+    default int getSenderThreadCount() {
+        return 0;
+    }
 
     /**
      * Opens a UDP socket that exchanges datagrams only with {@code endpoint}, whose host {@link #connect} has reached.

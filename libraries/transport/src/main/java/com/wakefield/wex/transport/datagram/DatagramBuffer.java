@@ -11,6 +11,7 @@ import javax.crypto.Mac;
 import javax.crypto.SecretKey;
 import javax.crypto.spec.SecretKeySpec;
 import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 import org.jspecify.annotations.Nullable;
@@ -113,6 +114,16 @@ public final class DatagramBuffer {
         frame.wrap(buffer, readOffset);
         readOffset += length;
         return frame;
+    }
+
+    void clear() {
+        framesLength = 0;
+    }
+
+    /** Returns the length of the copied frames. */
+    int copyFramesTo(MutableDirectBuffer destination, int offset) {
+        destination.putBytes(offset, bytes, 0, framesLength);
+        return framesLength;
     }
 
     private void computeDigest(SecretKey key) {

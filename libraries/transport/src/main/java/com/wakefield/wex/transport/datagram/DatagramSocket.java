@@ -16,7 +16,10 @@ public interface DatagramSocket {
     @Nullable
     SocketAddress receive(ByteBuffer destination);
 
-    /** Sends one datagram to {@code target}, which is a result of {@link #receive}, or null for a connected socket. */
+    /**
+     * Sends one datagram to {@code target}, which is a result of {@link #receive}, or null for a connected socket. Any
+     * thread may call this if {@link com.wakefield.wex.transport.Network#getSenderThreadCount} is positive.
+     */
     void send(ByteBuffer source, @Nullable SocketAddress target);
 
     void close();

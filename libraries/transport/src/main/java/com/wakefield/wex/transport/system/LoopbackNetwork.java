@@ -45,6 +45,11 @@ public final class LoopbackNetwork implements Network {
     }
 
     @Override
+    public int getSenderThreadCount() {
+        return network.getSenderThreadCount();
+    }
+
+    @Override
     public DatagramSocket connectDatagramSocket(Endpoint endpoint) {
         return network.connectDatagramSocket(boundEndpoints.getOrDefault(endpoint, UNBOUND));
     }

@@ -35,6 +35,9 @@ final class NioDatagramSocket implements DatagramSocket, Runnable {
                         : StandardProtocolFamily.INET6);
         try {
             if (isServer) {
+                if (canSharePort()) {
+                    channel.setOption(StandardSocketOptions.SO_REUSEPORT, true);
+                }
                 channel.setOption(StandardSocketOptions.SO_RCVBUF, SERVER_BUFFER_BYTES)
                         .setOption(StandardSocketOptions.SO_SNDBUF, SERVER_BUFFER_BYTES)
                         .bind(address);
@@ -46,6 +49,11 @@ final class NioDatagramSocket implements DatagramSocket, Runnable {
             CloseHelper.quietClose(channel);
             throw e;
         }
+    }
+
+    /** Only sockets of the same user can share a port, and a server's TCP port keeps a second server off it. */
+    static boolean canSharePort() {
+        return System.getProperty("os.name").equals("Linux");
     }
 
     /** Handles the selection of this socket's key. */

@@ -89,6 +89,13 @@ final class NioNetwork implements Network {
         return openDatagramSocket(endpoint, true);
     }
 
+    /** Leaves half of the CPUs to the event loop and the kernel. The loop cannot keep more than two threads busy. */
+    @Override
+    public int getSenderThreadCount() {
+        return Math.min(
+                NioDatagramSocket.canSharePort() ? 2 : 1, Runtime.getRuntime().availableProcessors() / 2);
+    }
+
     @Override
     public DatagramSocket connectDatagramSocket(Endpoint endpoint) {
         return openDatagramSocket(endpoint, false);

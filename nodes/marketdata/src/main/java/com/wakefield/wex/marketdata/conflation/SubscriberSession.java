@@ -257,7 +257,13 @@ public final class SubscriberSession {
 
     /** Reads the cache lines that a round starts with, and returns a sum that the caller must store. */
     long loadState() {
-        return subscriptions.getTopicIndex(0) + subscriptions.getSentVersion(0) + (window.hasCredit() ? 1 : 0);
+        return subscriptions.getTopicIndex(0)
+                + subscriptions.getSentVersion(0)
+                + subscriptions.getDatagramSequence(0)
+                + sink.getDatagramSequence()
+                + (window.hasCredit() ? 1 : 0)
+                + (echo.hasProbe() ? 1 : 0)
+                + (roundRemainingCount + lastRoundNs);
     }
 
     /** While the node is behind, a slow reader gets two rounds in one write, so that others are not delayed. */

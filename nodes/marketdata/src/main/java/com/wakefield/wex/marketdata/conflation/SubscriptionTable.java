@@ -39,6 +39,10 @@ final class SubscriptionTable {
         sentVersions[row] = version;
     }
 
+    long getDatagramSequence(int row) {
+        return datagramSequences[row];
+    }
+
     void setDatagramSequence(int row, long sequence) {
         datagramSequences[row] = sequence;
     }

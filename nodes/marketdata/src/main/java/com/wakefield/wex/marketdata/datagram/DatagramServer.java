@@ -15,12 +15,15 @@ import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.datagram.DatagramBuffer;
+import com.wakefield.wex.transport.datagram.DatagramSender;
 import com.wakefield.wex.transport.datagram.DatagramSocket;
 import java.net.SocketAddress;
+import java.util.ArrayList;
+import java.util.List;
 import javax.crypto.SecretKey;
 import org.agrona.collections.Long2ObjectHashMap;
 
-/** A node's UDP socket, which all of its {@link DatagramSession}s share; see docs/feed-datagrams.md. */
+/** A node's UDP port, which all of its {@link DatagramSession}s share; see docs/feed-datagrams.md. */
 public final class DatagramServer {
     /** Bounds the time that a flood takes from each iteration of the event loop. */
     private static final int MAX_READS_PER_POLL = 1024;
@@ -28,7 +31,11 @@ public final class DatagramServer {
     private final EventLoop loop;
     private final Conflator conflator;
     private final BookFrames frames;
-    private final DatagramSocket socket;
+    private final DatagramSocket firstSocket;
+
+    /** A session always uses the same one, so that its datagrams stay in order. */
+    private final List<DatagramSender> senders = new ArrayList<>();
+
     private final DatagramBuffer input = new DatagramBuffer();
     private final DatagramBuffer output = new DatagramBuffer();
     private final BookDatagramEncoder headerEncoder = new BookDatagramEncoder();
@@ -44,9 +51,12 @@ public final class DatagramServer {
         this.loop = loop;
         this.conflator = conflator;
         this.frames = frames;
-        this.socket = loop.getNetwork().bindDatagramSocket(endpoint);
-        socket.setReadHandler(this::readDatagrams);
-        socket.setReadEnabled(true);
+        this.firstSocket = bindSocket(endpoint);
+        for (int index = 0; index < loop.getNetwork().getSenderThreadCount(); index++) {
+            DatagramSocket socket = index == 0 ? firstSocket : bindSocket(endpoint);
+            senders.add(new DatagramSender(socket, loop.createWorker("datagram-sender")));
+        }
+        senders.forEach(loop::addAgent);
     }
 
     /** Fills {@code offer}, the answer to {@code request} of a subscriber that has logged in with {@code password}. */
@@ -104,19 +114,30 @@ public final class DatagramServer {
     /** The challenge is as long as the hello, so that a forged source address amplifies nothing. */
     void sendChallenge(long token, SocketAddress target, SecretKey key) {
         output.startDatagram(new AddressChallengeEncoder()).token(token);
-        output.send(socket, target, key);
+        output.send(firstSocket, target, key);
         sentCount++;
     }
 
     /** Sends the messages that have been appended to {@link #getFrames}. */
-    void sendFrames(long sequence, long requiredMask, SocketAddress target, SecretKey key) {
+    void sendFrames(long sessionId, long sequence, long requiredMask, SocketAddress target, SecretKey key) {
         output.startDatagram(headerEncoder).sequence(sequence).requiredMask(requiredMask);
         frames.flushTo(output);
-        output.send(socket, target, key);
+        if (senders.isEmpty()) {
+            output.send(firstSocket, target, key);
+        } else {
+            senders.get((int) (sessionId & Integer.MAX_VALUE) % senders.size()).send(output, target, key);
+        }
         sentCount++;
     }
 
-    private void readDatagrams() {
+    private DatagramSocket bindSocket(Endpoint endpoint) {
+        DatagramSocket socket = loop.getNetwork().bindDatagramSocket(endpoint);
+        socket.setReadHandler(() -> readDatagrams(socket));
+        socket.setReadEnabled(true);
+        return socket;
+    }
+
+    private void readDatagrams(DatagramSocket socket) {
         loop.refreshTime();
         for (int readCount = 0; readCount < MAX_READS_PER_POLL; readCount++) {
             SocketAddress source = input.receive(socket);

@@ -283,7 +283,7 @@ public final class DatagramSession implements UpdateSink {
             lastPingSequence = sequence;
             lastPingNs = loop.getNowNs();
         }
-        server.sendFrames(sequence++, requiredMask, requireNonNull(address), key);
+        server.sendFrames(sessionId, sequence++, requiredMask, requireNonNull(address), key);
         pingPosition = NONE;
         requiredMask = 0;
         isHeartbeatDue = false;
