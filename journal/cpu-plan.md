@@ -37,9 +37,10 @@ The full surge on a quiet host with e44026ca, whose loops all poll: 15 s, unchec
 | 8, as before | 28 | 5.9, 2.5 | 7.3, 5.8 | 1.3-1.5 |
 | 8, not pinned | 27.6 | 8.0, 3.2 | 7.6, 4.5 | 1.0-1.6 |
 | 6, of which one was saturated by its sessions | 24.5 | 6.4, 8.8 | 7.9, 5.0 | 1.0-1.3 |
-| **5** | 22 | 1.7, 1.0 | 6.6, 5.1 | 0.9-1.0 |
+| 5 | 22 | 1.7, 1.0 | 6.6, 5.1 | 0.9-1.0 |
 
-Each gateway brings a thread of the generator. The default is now a sixth of the cores.
+Each gateway brings a thread of the generator. Five became the default, which was wrong. Once the replicas were faster (319f24c6), five gateways and five sending threads were 98% busy,
+with iterations of 2 to 3 ms at p99 and a p50 of 4.7 to 7.7 ms. The sessions need about 750,000 socket calls a second on each side, which is 5.5 cores without any slack. So the default is 8 again, and the budget of 20 cores is missed.
 
 Replicas that poll for 20 µs instead of 500 took 2.35 cores instead of 3.0 at half the surge, with a p50 of 2.1 against 2.7 ms (one run each, not alternated). Its cost at low rates, where each message would
 wake a replica, was not measured, so the default stays. `WEX_REPLICA_JAVA_OPTS=-Dwex.spin.us=20` selects it.
