@@ -38,7 +38,7 @@ final class JournalWriter implements AutoCloseable {
             EventLoop loop, SegmentDirectory directory, RecordBuffer ring, int ringLength, boolean syncBeforeAck) {
         this.loop = loop;
         this.worker = loop.createWorker("journal-writer");
-        this.rolloverWorker = loop.createWorker("journal-writer-2");
+        this.rolloverWorker = loop.createWorker("journal-writer");
         this.directory = directory;
         this.files = new SegmentFiles(directory);
         this.ring = ring.createView();
