@@ -71,6 +71,10 @@ public final class RequestQueue {
     }
 
     void flush() {
+        // In a loop of their own, the cache misses of many lookups overlap.
+        for (int index = 0; index < requestCount; index++) {
+            requests[index].listingIndex = state.bookTable.findListingIndex(requests[index].symbol);
+        }
         prefetcher.prefetchRequests(requests, requestCount);
         for (int index = 0; index < requestCount; index++) {
             applyRequest(requests[index]);
@@ -86,8 +90,7 @@ public final class RequestQueue {
         }
         Request request = requests[requestCount++];
         request.decode(frame);
-        // These lookups overlap with decoding. In applyRequest, their latency would follow a mispredicted branch.
-        request.listingIndex = state.bookTable.findListingIndex(request.symbol);
+        // This overlaps with decoding. In applyRequest, its latency would follow a mispredicted branch.
         request.bucket = state.orderIndex.getBucket(request.session, request.getIndexedOrderId());
         if (requestCount == CAPACITY) {
             flush();
