@@ -186,7 +186,7 @@ public final class EventLoop implements AutoCloseable {
     }
 
     public Worker createWorker(String name) {
-        return new Worker(this, platform.createExecutor(name));
+        return new Worker(this, platform, platform.createExecutor(name));
     }
 
     /** Runs {@code task} on the loop's thread. Any thread may call this. */

@@ -1,6 +1,7 @@
 package com.wakefield.wex.transport;
 
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** Every source of nondeterminism of one {@link EventLoop}, apart from the {@link Disk}. */
@@ -21,6 +22,16 @@ public interface Platform extends AutoCloseable {
      */
     default void completeTask(Runnable completion) {
         completion.run();
+    }
+
+    /**
+     * Called by a task on an executor of this platform, to run {@code step} until it returns false. The simulator runs
+     * one step and then {@code resubmit}, so that other events come between the steps.
+     */
+    default void repeatStep(BooleanSupplier step, Runnable resubmit) {
+        while (step.getAsBoolean()) {
+            // The step does all the work.
+        }
     }
 
     /** Closes every socket, then waits for submitted tasks. */

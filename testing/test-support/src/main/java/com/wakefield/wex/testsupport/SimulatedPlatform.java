@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.HOURS;
 import com.wakefield.wex.transport.Clock;
 import com.wakefield.wex.transport.Platform;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** The clock, network, random numbers and threads of one {@link SimulatedProcess}. */
@@ -60,6 +61,13 @@ final class SimulatedPlatform implements Platform, Clock {
     @Override
     public Executor createExecutor(String name) {
         return new SimulatedExecutor(simulation, process);
+    }
+
+    @Override
+    public void repeatStep(BooleanSupplier step, Runnable resubmit) {
+        if (step.getAsBoolean()) {
+            resubmit.run();
+        }
     }
 
     @Override

@@ -11,9 +11,15 @@ import java.util.concurrent.atomic.AtomicInteger;
  * involving the event loop until it has caught up. Whatever is appended during one sync forms the next batch.
  *
  * <p>Only the event loop sets {@code running}, and only the thread clears it. While it is clear, the loop owns every
- * field. The write and the sync are separate tasks, so that the simulator can interleave other events with them.
+ * field. The write and the sync are separate steps, so that the simulator can interleave other events with them.
  */
 final class JournalWriter implements AutoCloseable {
+    private enum Step {
+        WRITE,
+        SYNC,
+        PUBLISH
+    }
+
     private final EventLoop loop;
     private final Worker worker;
     private final Worker rolloverWorker;
@@ -22,9 +28,7 @@ final class JournalWriter implements AutoCloseable {
     private final RecordBuffer ring;
     private final int ringLength;
     private final boolean syncBeforeAck;
-    private final Runnable writeTask = this::writeEntries;
-    private final Runnable syncTask = this::syncEntries;
-    private final Runnable completionTask = this::completeSync;
+    private final Runnable stepRunner;
     private final AtomicInteger pendingSyncCount = new AtomicInteger();
     private volatile long endPosition;
     private volatile long writtenPosition;
@@ -32,6 +36,7 @@ final class JournalWriter implements AutoCloseable {
     private volatile boolean running;
 
     private long syncingPosition;
+    private Step nextStep = Step.WRITE;
 
     /** Without {@code syncBeforeAck}, the event loop writes the entries, and each {@link #start} makes one sync. */
     JournalWriter(
@@ -39,6 +44,7 @@ final class JournalWriter implements AutoCloseable {
         this.loop = loop;
         this.worker = loop.createWorker("journal-writer");
         this.rolloverWorker = loop.createWorker("journal-writer");
+        this.stepRunner = worker.createRepeatingTask(this::runStep);
         this.directory = directory;
         this.files = new SegmentFiles(directory);
         this.ring = ring.createView();
@@ -67,7 +73,8 @@ final class JournalWriter implements AutoCloseable {
     /** Requires that the thread is not {@linkplain #isRunning running}. */
     void start() {
         running = true;
-        worker.execute(syncBeforeAck ? writeTask : syncTask);
+        nextStep = syncBeforeAck ? Step.WRITE : Step.SYNC;
+        stepRunner.run();
     }
 
     /** Moves to a journal that is written up to {@code newEndPosition} and synced up to {@code newSyncedPosition}. */
@@ -87,9 +94,19 @@ final class JournalWriter implements AutoCloseable {
         files.close();
     }
 
-    private void writeEntries() {
+    /** Returns whether the next step follows at once. */
+    private boolean runStep() {
+        return switch (nextStep) {
+            case WRITE -> writeEntries();
+            case SYNC -> syncEntries();
+            case PUBLISH -> publishPosition() && writeEntries();
+        };
+    }
+
+    private boolean writeEntries() {
         writeUpTo(endPosition, files, ring);
-        worker.execute(syncTask);
+        nextStep = Step.SYNC;
+        return true;
     }
 
     /** Writes on the calling thread, to which {@code target} and {@code source} belong. */
@@ -112,17 +129,18 @@ final class JournalWriter implements AutoCloseable {
         }
     }
 
-    private void syncEntries() {
+    private boolean syncEntries() {
+        nextStep = Step.PUBLISH;
         syncingPosition = writtenPosition;
 
         long startPosition = syncedPosition;
         long lastSegmentPosition = directory.getSegmentPosition(syncingPosition - 1);
         if (startPosition < lastSegmentPosition) {
             syncConcurrently(startPosition, lastSegmentPosition);
-        } else {
-            files.syncAppended(startPosition, syncingPosition);
-            worker.execute(completionTask);
+            return false;
         }
+        files.syncAppended(startPosition, syncingPosition);
+        return true;
     }
 
     /** All replicas cross a segment boundary with the same entry, so two syncs in sequence would delay its commit. */
@@ -141,20 +159,21 @@ final class JournalWriter implements AutoCloseable {
 
     private void onConcurrentSyncEnded() {
         if (pendingSyncCount.decrementAndGet() == 0) {
-            worker.execute(completionTask);
+            stepRunner.run();
         }
     }
 
-    /** The event loop starts the thread again for an entry that it appends just after the comparison. */
-    private void completeSync() {
+    /**
+     * Returns whether more entries wait. The event loop starts the thread again for an entry that it appends just after
+     * the comparison.
+     */
+    private boolean publishPosition() {
 
         syncedPosition = syncingPosition;
         boolean hasMoreEntries = syncBeforeAck && endPosition > syncingPosition;
         running = hasMoreEntries;
         // The empty task wakes the event loop, which reads the position.
         loop.execute(() -> {});
-        if (hasMoreEntries) {
-            writeEntries();
-        }
+        return hasMoreEntries;
     }
 }
