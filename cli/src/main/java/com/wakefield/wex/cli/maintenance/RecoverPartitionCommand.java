@@ -136,14 +136,14 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
                                             : " may have been saved and reported. If the lost replicas elected a later primary, it was not."));
             tail.printFills(getOutput());
         }
+        if (report.isLossless(plan, range.endPosition())) {
+            getOutput().println("No node has seen a later entry, so with --keep-tail the open orders stay.");
+        }
         getOutput()
                 .println("Nothing was changed. To accept that loss and cancel every open order of partition "
                         + partition + ", repeat the command with "
                         + (tail.hasInputs() ? "--keep-tail or --void-tail, and " : "") + "--confirm " + plan
                         + daySuffix);
-        if (report.isLossless(plan, range.endPosition())) {
-            getOutput().println("No node has seen a later entry, so with --keep-tail the open orders stay.");
-        }
     }
 
     private void applyPlan(AdminClient client, ReplicaDirectories directories, RecoveryPlan plan) throws IOException {
