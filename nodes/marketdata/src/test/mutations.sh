@@ -31,3 +31,5 @@ test=marketdata.FreshnessTest#shouldStayWhileTheOtherRelayIsNotClearlyFresher \
   'roundTripNs < MoveSchedule.RECOVERY_LAG_NS' 'roundTripNs < MoveSchedule.MAX_LAG_NS'
 test=marketdata.ResumeTest#shouldWaitAsLongAsTheRelayIsBehind \
   define_mutation reject-a-sequence-by-a-stale-book BookTopics '!records.isStale(topicIndex) && ' ''
+test=marketdata.ItchSessionNameTest#shouldRejectTheEarlierNameIfAMessageIsFromAnEntryThatWasNotKnownAsSaved \
+  define_mutation resume-itch-after-unsaved-entries SessionNames 'lastMessagePosition <= input.savedPosition()' 'true'

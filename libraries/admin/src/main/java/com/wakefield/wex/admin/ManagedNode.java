@@ -22,6 +22,11 @@ public interface ManagedNode extends Node {
      */
     default void setConfigRefresher(Consumer<Runnable> refresher) {}
 
+    /** Returns whether the node can take all clients of a peer, so that maintenance may stop that peer. */
+    default boolean canReplacePeer() {
+        return isReady();
+    }
+
     /** Returns whether the node is not ready because, among any other causes, it cannot serve {@code partition}. */
     default boolean lacksPartition(int partition) {
         return false;

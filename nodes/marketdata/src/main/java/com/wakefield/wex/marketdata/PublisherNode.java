@@ -125,11 +125,6 @@ public final class PublisherNode implements ManagedNode {
         interim = new InterimMatcher(loop, pacedDisk, followerOptions, minPosition, reader, new InterimListener());
     }
 
-    /** Returns whether the ITCH log is current too, which a ready publisher's need not be. */
-    public boolean isItchCurrent() {
-        return follower.isCurrent();
-    }
-
     /** Also serves {@code session}. Its logins run {@code onLogin}, and wait until another thread has completed it. */
     public void serveUnfinishedSession(UnfinishedSession session, Runnable onLogin) {
         itchFeed.serveUnfinishedSession(session, onLogin);
@@ -145,7 +140,8 @@ public final class PublisherNode implements ManagedNode {
         books.getConflator().collectMetrics(sink);
         failures.collectMetrics(sink);
         marketMetrics.collectMetrics(sink, publishedEngine, loop.getNowNs());
-        sink.addGauge("itch_current", "1 if the publisher accepts ITCH and GLIMPSE logins.", isItchCurrent() ? 1 : 0);
+        sink.addGauge(
+                "itch_current", "1 if the publisher accepts ITCH and GLIMPSE logins.", follower.isCurrent() ? 1 : 0);
     }
 
     @Override
@@ -156,6 +152,11 @@ public final class PublisherNode implements ManagedNode {
     @Override
     public boolean isReady() {
         return !drain.hasStarted() && areBooksCurrent;
+    }
+
+    @Override
+    public boolean canReplacePeer() {
+        return isReady() && follower.isCurrent();
     }
 
     @Override

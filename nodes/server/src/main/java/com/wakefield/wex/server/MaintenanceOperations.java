@@ -158,7 +158,7 @@ public final class MaintenanceOperations {
                 INSTANCE_ID,
                 DETACHED,
                 node.getRole(),
-                node.isReady(),
+                node.canReplacePeer(),
                 IntStream.range(0, partitionCount)
                         .filter(node::lacksPartition)
                         .boxed()

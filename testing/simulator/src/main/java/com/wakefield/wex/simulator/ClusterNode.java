@@ -143,7 +143,7 @@ final class ClusterNode extends SupervisedProcess {
                 && node.isReady()
                 && (!(node instanceof ReplicaNode replica)
                         || replica.getReplica().hasVerifiedHistory())
-                && (!(node instanceof PublisherNode publisher) || publisher.isItchCurrent());
+                && (!(node instanceof PublisherNode publisher) || publisher.canReplacePeer());
     }
 
     boolean hasRole(Node.Role role) {
