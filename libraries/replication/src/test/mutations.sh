@@ -239,3 +239,11 @@ test=replication.BackupTest#shouldCopyASnapshotAndEveryCommittedEntryDurablyAndS
 test=replication.StandbyTest#shouldSetAsideEntriesThatARecoveryOfTheActiveSiteHasVoided \
   define_mutation keep-a-standbys-void-entries StandbyReplica \
   'loop.execute(StandbyReplica.this::stopFollowing);' ''
+
+# History
+test=replication.EarlyReadinessTest#shouldBeReadyWithoutTheHistoryOnlyWhileBothPeersHaveIt \
+  define_mutation be-ready-beside-the-only-history Replica \
+  'peer.getStatus().hasHistory()' 'true'
+test=replication.RecoveryFromSnapshotTest#shouldNotCountTheSnapshotOfAReplicaThatLacksAnOlderSegment \
+  define_mutation recover-from-a-snapshot-without-history StoredLogs \
+  'return position == endPosition;' 'return true;'

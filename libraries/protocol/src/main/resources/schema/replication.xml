@@ -107,7 +107,7 @@
     <field name="fileOffset" id="2" type="int64"/>
   </sbe:message>
 
-  <sbe:message name="SnapshotChunk" id="78" description="The payload is part of the file; empty at its end.">
+  <sbe:message name="SnapshotChunk" id="78" description="The payload is 128 KiB of the file, or less at its end.">
     <field name="position" id="1" type="int64"/>
     <field name="fileOffset" id="2" type="int64"/>
   </sbe:message>

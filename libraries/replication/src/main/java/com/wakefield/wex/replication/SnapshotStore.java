@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -102,7 +103,7 @@ public final class SnapshotStore<S extends StateMachine> {
             output.writeLong(snapshot.outputPosition());
             snapshot.stateMachine().writeSnapshot(output);
         });
-        deleteDamaged();
+        deleteDamaged(position -> true);
         publish(TEMPORARY_FILE_NAME, snapshot.journalIndex().getEndPosition());
         listNewestFirst(disk).stream().skip(RETAINED_COUNT).forEach(disk::delete);
     }
@@ -113,10 +114,10 @@ public final class SnapshotStore<S extends StateMachine> {
         disk.syncDirectory();
     }
 
-    /** Keeps a damaged snapshot from being retained instead of an intact one. */
-    void deleteDamaged() {
+    /** Keeps a damaged snapshot whose position {@code filter} accepts from being retained instead of an intact one. */
+    void deleteDamaged(LongPredicate filter) {
         for (String name : listNewestFirst(disk)) {
-            if (readHeader(disk, name).isEmpty()) {
+            if (filter.test(parsePosition(name)) && readHeader(disk, name).isEmpty()) {
                 LOG.warn("deleting the damaged {} in {}", name, disk);
                 disk.delete(name);
             }
@@ -136,7 +137,7 @@ public final class SnapshotStore<S extends StateMachine> {
     /** Reads the newest intact snapshot on {@code disk} that is at or before {@code limitPosition}. */
     public static <T> Optional<T> readNewest(Disk disk, long limitPosition, StateReader<T> reader) {
         return listNewestFirst(disk).stream()
-                .filter(name -> name.compareTo(getFileName(limitPosition)) <= 0)
+                .filter(name -> parsePosition(name) <= limitPosition)
                 .flatMap(name ->
                         ChecksummedFiles.read(disk, name, input -> reader.readState(readHeader(name, input), input))
                                 .stream())
@@ -146,6 +147,10 @@ public final class SnapshotStore<S extends StateMachine> {
     /** Returns the headers of the intact snapshots, newest first. */
     public static Stream<Header> readHeaders(Disk disk) {
         return listNewestFirst(disk).stream().flatMap(name -> readHeader(disk, name).stream());
+    }
+
+    private static long parsePosition(String name) {
+        return HexFormat.fromHexDigitsToLong(name, FILE_PREFIX.length(), name.lastIndexOf('.'));
     }
 
     private static Header readHeader(String name, DataInput input) throws IOException {

@@ -16,16 +16,20 @@ import com.wakefield.wex.transport.Worker;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Copies a snapshot file from the primary to a backup that is behind it, one requested chunk at a time. */
+/** Copies a snapshot file from the primary to a backup that is behind it, in requested chunks. */
 final class SnapshotTransfer<S extends StateMachine> {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotTransfer.class);
     private static final String DOWNLOAD_FILE_NAME = "downloaded-snapshot.tmp";
     private static final int CHUNK_LENGTH = RecordBuffer.BATCH_LENGTH;
+
+    /** Requests in flight, so that the primary's reads, the network and this replica's writes overlap. */
+    private static final int WINDOW_CHUNK_COUNT = 8;
 
     private final Disk disk;
     private final Worker worker;
@@ -40,7 +44,9 @@ final class SnapshotTransfer<S extends StateMachine> {
         private final long position;
         private final Consumer<Boolean> onComplete;
         private long fileOffset;
+        private long requestedOffset;
         private boolean started;
+        private boolean ended;
 
         Download(Connection connection, long position, Consumer<Boolean> onComplete) {
             this.connection = connection;
@@ -73,8 +79,9 @@ final class SnapshotTransfer<S extends StateMachine> {
         }
         current.started = true;
         storage.getOutputLog()
-                .syncInBackground(
-                        () -> worker.execute(() -> disk.delete(DOWNLOAD_FILE_NAME), () -> requestChunk(current)));
+                .syncInBackground(() -> worker.execute(
+                        () -> disk.delete(DOWNLOAD_FILE_NAME),
+                        () -> IntStream.range(0, WINDOW_CHUNK_COUNT).forEach(index -> requestChunk(current))));
     }
 
     void cancelDownload() {
@@ -95,7 +102,7 @@ final class SnapshotTransfer<S extends StateMachine> {
                     .fileOffset(fileOffset);
             chunkBuffers.releaseBuffer(chunk);
         };
-        // An empty chunk ends the file, and the backup then catches up from the journal.
+        // A short chunk ends the file, and the backup then catches up from the journal.
         storage.getFailures()
                 .submit(
                         Job.READ,
@@ -109,28 +116,30 @@ final class SnapshotTransfer<S extends StateMachine> {
         SnapshotChunkDecoder chunk = frame.decode(new SnapshotChunkDecoder());
         Download current = download;
         if (current == null
+                || current.ended
                 || current.connection != connection
                 || current.position != chunk.position()
                 || current.fileOffset != chunk.fileOffset()) {
             return;
         }
         byte[] bytes = new byte[frame.getPayloadLength(chunk)];
-        if (bytes.length == 0) {
-            worker.submit(this::loadDownloadedFile, snapshot -> finish(current, snapshot));
-            return;
-        }
         frame.getBuffer().getBytes(frame.getPayloadOffset(chunk), bytes);
         long fileOffset = current.fileOffset;
         current.fileOffset += bytes.length;
         worker.execute(() -> writeChunk(bytes, fileOffset), () -> requestChunk(current));
+        if (bytes.length < CHUNK_LENGTH) {
+            current.ended = true;
+            worker.submit(this::loadDownloadedFile, snapshot -> finish(current, snapshot));
+        }
     }
 
     private void requestChunk(Download current) {
-        if (current == download) {
+        if (current == download && !current.ended) {
             current.connection
                     .append(new SnapshotRequestEncoder())
                     .position(current.position)
-                    .fileOffset(current.fileOffset);
+                    .fileOffset(current.requestedOffset);
+            current.requestedOffset += CHUNK_LENGTH;
         }
     }
 

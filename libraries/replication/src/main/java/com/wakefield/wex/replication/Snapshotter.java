@@ -55,6 +55,20 @@ final class Snapshotter<S extends StateMachine> {
         newestPosition = Math.max(newestPosition, position);
     }
 
+    /** Deletes the damaged snapshots before the newest, in the background. */
+    void verifyOlderSnapshots() {
+        long limitPosition = newestPosition;
+        if (limitPosition > 0) {
+            journal.getFailures()
+                    .execute(
+                            Job.SNAPSHOT,
+                            worker,
+                            () -> store.deleteDamaged(position -> position < limitPosition),
+                            () -> {},
+                            () -> {});
+        }
+    }
+
     /** Starts a snapshot if one is due. It must not be ahead of the journal's {@code syncedPosition}. */
     void poll(long nowNs, Applier<S> applier, long syncedPosition) {
         if (target == null && nowNs >= nextStartNs && applier.getPosition() - newestPosition >= intervalBytes) {

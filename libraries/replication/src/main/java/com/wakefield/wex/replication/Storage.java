@@ -34,7 +34,6 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
     private final EventLoop loop;
     private final BackgroundFailures failures;
     private final SnapshotStore<S> snapshotStore;
-    private final SnapshotStore<S> pacedSnapshotStore;
     private final Journal journal;
     private final JournalSyncer syncer;
     private final OutputLog outputLog;
@@ -55,7 +54,8 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
         DataDirectory.assignIdentity(disk, identity, options.logSizes());
         snapshotStore = new SnapshotStore<>(disk, identity, stateMachineFactory);
         Snapshot<S> snapshot = snapshotStore.loadNewest();
-        snapshotStore.deleteDamaged();
+        snapshotStore.deleteDamaged(
+                position -> position > snapshot.journalIndex().getEndPosition());
         loadFirstChecksums(disk, options.logSizes(), snapshot.journalIndex());
         savedEndRecord = new SavedEndRecord(disk, loop.createWorker("saved-record"));
         JournalEnd snapshotEnd = snapshot.journalIndex().getEnd();
@@ -65,10 +65,11 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
                 new Journal(loop, disk, options.logSizes(), failures, snapshot.journalIndex(), options.syncBeforeAck());
         syncer = new JournalSyncer(loop, disk, journal);
         outputLog = new OutputLog(loop, disk, options.logSizes(), failures);
-        pacedSnapshotStore =
+        SnapshotStore<S> pacedSnapshotStore =
                 new SnapshotStore<>(loop.getIoScheduler().createPacedDisk(disk), identity, stateMachineFactory);
         snapshotter = new Snapshotter<>(loop, pacedSnapshotStore, journal, outputLog, options);
         applier = restore(snapshot, snapshotEnd);
+        snapshotter.verifyOlderSnapshots();
         // Later records may derive from a diverged state, or from entries that a power loss removed from every journal.
         outputLog.discardBytesAfterEnd();
         LOG.info("loaded the state at position {}; the journal ends at {}", restoredPosition, journal.getEndPosition());
@@ -168,9 +169,9 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
         return failures;
     }
 
-    /** Returns the snapshots, for a worker thread. */
+    /** Returns the snapshots without pacing, for a file that has just been written and so is in the page cache. */
     SnapshotStore<S> getSnapshotStore() {
-        return pacedSnapshotStore;
+        return snapshotStore;
     }
 
     long getSnapshotPosition() {
