@@ -4,6 +4,7 @@ import static com.wakefield.wex.marketdata.itch.ItchBlocks.BLOCK_LENGTH;
 import static com.wakefield.wex.marketdata.itch.ItchBlocks.HEADER_LENGTH;
 import static java.util.Objects.requireNonNull;
 
+import com.wakefield.wex.replication.SurgeDetector;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
@@ -27,6 +28,8 @@ final class ItchLog implements PacketSink, AutoCloseable {
     private static final int UNKNOWN = -1;
     private static final ByteBuffer NO_PACKETS = ByteBuffer.allocate(0);
 
+    private final EventLoop loop;
+    private final SurgeDetector surgeDetector = new SurgeDetector();
     private final ItchFile file;
     private final ItchBlocks format;
     private final Worker writeWorker;
@@ -70,6 +73,7 @@ final class ItchLog implements PacketSink, AutoCloseable {
             Position start,
             ItchFeed.StorageListener listener) {
         this.file = ItchFile.openForAppend(disk, loop.getIoScheduler().createPacedDisk(disk), start.blockCount());
+        this.loop = loop;
         this.format = format;
         this.writeWorker = loop.createWorker(nodeName + "-itch-write");
         this.readWorker = loop.createWorker(nodeName + "-itch-read");
@@ -173,7 +177,9 @@ final class ItchLog implements PacketSink, AutoCloseable {
         lastSealedChecksum = ItchBlocks.getChecksum(openBlock);
         ByteBuffer bytes = openBlock.slice(0, BLOCK_LENGTH);
         sealedBlockCount++;
-        writeWorker.execute(() -> file.appendBlock(bytes), this::onBlockWritten);
+        surgeDetector.recordPosition(loop.getNowNs(), sealedBlockCount * BLOCK_LENGTH);
+        boolean surging = surgeDetector.isSurging(loop.getNowNs());
+        writeWorker.execute(() -> file.appendBlock(bytes, surging), this::onBlockWritten);
         openBlock = startBlock();
         if (isBacklogged()) {
             listener.onBacklogChange(true);
