@@ -89,6 +89,17 @@ test=gateway.OrderAttributesTest#shouldKeepEachOrdersAttributesThroughQueuesAFai
   define_mutation resend-another-orders-attributes InputSlots \
   'longFrames.getOffset(slots.getBuffer().getLong(slotOffset + LONG_FRAME_SEQUENCE_OFFSET))' 'longFrames.getHeadOffset()'
 
+# Slow machines
+test=gateway.SlowMachineTest#shouldNotMoveBetweenEquallyNoisyMachines \
+  define_mutation move-after-one-slow-sample HealthMeter \
+  'minNs = Math.min(minNs, recentNs);' 'minNs = sampleNs;'
+test=gateway.SlowMachineTest#shouldMoveTheSessionsOfASlowGatewayWithoutRefusingAnOrder \
+  define_mutation move-with-orders-in-flight GatewayConnector \
+  'handler.awaitsAnswer() ? maxDelayNs : 0' '0'
+test=gateway.StandbyConnectionTest#shouldStayIfBothGatewaysAreSilentTogether \
+  define_mutation leave-for-a-silent-standby GatewayConnector \
+  'standby.answerNs = Long.MAX_VALUE;' ''
+
 # Histories
 test=gateway.ResumeAfterRestoreTest#shouldTellANewProcessThatItsStoredReportIsVoid \
   define_mutation resume-beyond-a-fork-silently LoginStreams \

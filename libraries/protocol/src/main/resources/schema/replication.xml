@@ -74,6 +74,8 @@
     <field name="generations" id="3" type="Generations"/>
     <field name="phase" id="4" type="VotePhase"/>
     <field name="granted" id="5" type="BooleanType"/>
+    <field name="lastEpoch" id="6" type="OptionalInt64" sinceVersion="4" description="With endPosition: the voter's journal."/>
+    <field name="endPosition" id="7" type="OptionalInt64" sinceVersion="4"/>
   </sbe:message>
 
   <sbe:message name="FollowRequest" id="73" description="Asks the primary for the entries after endPosition.">

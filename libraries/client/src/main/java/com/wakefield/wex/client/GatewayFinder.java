@@ -14,6 +14,7 @@ import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
+import com.wakefield.wex.transport.liveness.Timeouts;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,12 +27,6 @@ import java.util.function.Consumer;
 public final class GatewayFinder {
     private static final ConnectionOptions OPTIONS =
             new ConnectionOptions(1024, 64 * 1024, MILLISECONDS.toNanos(500), SECONDS.toNanos(2));
-
-    /** The connections close once no query has come for this long. */
-    private static final long LINGER_NS = SECONDS.toNanos(1);
-
-    /** Gateways notice a partition's return at different times, so the first offers are no reason to move. */
-    private static final long MIN_OFFER_DURATION_NS = MILLISECONDS.toNanos(500);
 
     private final EventLoop loop;
     private final Credentials credentials;
@@ -60,7 +55,7 @@ public final class GatewayFinder {
 
     /** A gateway that is not connected yet gets the next query, because this one may be obsolete by then. */
     public void forwardQuery(Frame query) {
-        lingerTimer.schedule(LINGER_NS);
+        lingerTimer.schedule(Timeouts.DEFAULTS.lingerNs());
         for (Endpoint gateway : otherGateways) {
             Connection connection = connections.computeIfAbsent(
                     gateway, unused -> loop.connect(gateway, OPTIONS, credentials, new OfferHandler(gateway)));
@@ -90,7 +85,8 @@ public final class GatewayFinder {
                 throw frame.createUnexpectedTypeException();
             }
             firstOfferNs = Math.min(firstOfferNs, loop.getNowNs());
-            if (loop.getNowNs() - firstOfferNs >= MIN_OFFER_DURATION_NS) {
+            // Gateways notice a partition's return at different times, so the first offers are no reason to move.
+            if (loop.getNowNs() - firstOfferNs >= Timeouts.DEFAULTS.settlingTimeNs()) {
                 stopQueries();
                 offerListener.accept(gateway);
             }

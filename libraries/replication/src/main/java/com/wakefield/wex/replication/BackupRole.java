@@ -107,7 +107,7 @@ final class BackupRole {
 
     void onFollowResponse(Peer peer, FollowResponseDecoder response) {
         if (primary == null && state.getRole() == ReplicaRole.BACKUP && response.epoch() == state.getEpoch()) {
-            // The successor of a handover answers the vote, before its status says that it is the primary.
+            // The winner of an election answers the vote, before its status says that it is the primary.
             primary = peer;
         }
         if (peer != primary || response.epoch() != state.getEpoch() || reconciled) {

@@ -139,7 +139,8 @@ final class Election {
                 && response.nonce() == round.nonce
                 && Booleans.decode(response.granted())) {
             round.grantingPeers.set(voter.getIndex());
-            state.runWhenStored(() -> countVotes(round, voter));
+            JournalEnd voterEnd = new JournalEnd(response.lastEpoch(), response.endPosition());
+            state.runWhenStored(() -> countVotes(round, voter, voterEnd));
         }
     }
 
@@ -192,8 +193,11 @@ final class Election {
     }
 
     private void sendResponse(Connection connection, VotePhase phase, long nonce, boolean granted) {
+        JournalEnd end = storage.getJournalEnd();
         connection
                 .append(new VoteResponseEncoder())
+                .lastEpoch(end.lastEpoch())
+                .endPosition(end.position())
                 .nonce(nonce)
                 .epoch(state.getEpoch())
                 .putGenerations(state.getGeneration(0), state.getGeneration(1), state.getGeneration(2))
@@ -201,7 +205,7 @@ final class Election {
                 .granted(Booleans.encode(granted));
     }
 
-    private void countVotes(Ballot round, Peer lastVoter) {
+    private void countVotes(Ballot round, Peer lastVoter, JournalEnd voterEnd) {
         if ((round != preVote && round != ballot) || round.grantingPeers.cardinality() < (round.cold ? 2 : 1)) {
             return;
         }
@@ -224,6 +228,12 @@ final class Election {
                 startAsPrimary(Kind.COLD_ELECTION, round.nonce);
             } else {
                 startAsPrimary(Kind.FAILOVER, History.NO_ID);
+                // As in a handover, the vote doubles as a follow request.
+                if (state.isPrimary()
+                        && round.grantingPeers.get(lastVoter.getIndex())
+                        && lastVoter.hasRole(ReplicaRole.BACKUP)) {
+                    primaryRole.reconcileBackup(lastVoter, voterEnd, true);
+                }
             }
         }
     }

@@ -1,26 +1,15 @@
 package com.wakefield.wex.transport;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.LinkProbeEncoder;
 import com.wakefield.wex.protocol.codec.LinkProbeReplyEncoder;
+import com.wakefield.wex.transport.liveness.FailureDetector;
+import com.wakefield.wex.transport.liveness.Timeouts;
 import com.wakefield.wex.transport.timing.OrderLimits;
 import com.wakefield.wex.transport.timing.PeerClock;
 
 /** Probes one link for whether the peer responds, for the round trip, and for the offset of the peer's clock. */
 public final class LinkProber {
-    private static final long IDLE_INTERVAL_NS = MILLISECONDS.toNanos(200);
-    private static final long ACTIVE_INTERVAL_NS = MILLISECONDS.toNanos(10);
-
-    /** Added to the round trip's upper bound. A needless timeout costs only the connections of the detours. */
-    private static final long TIMEOUT_MARGIN_NS = MILLISECONDS.toNanos(20);
-
-    /**
-     * A reply can be queued behind reports, so the timeout restarts while messages arrive, but not for longer than
-     * this.
-     */
-    private static final long MAX_EXTENSION_NS = MILLISECONDS.toNanos(250);
 
     /** The first sample of a detour includes its connection setup, and any one sample may include a stall. */
     private static final int MIN_SAMPLE_COUNT = 4;
@@ -29,7 +18,7 @@ public final class LinkProber {
     private final Link link;
     private final Runnable onChange;
     private final Timer probeTimer;
-    private final Timer timeoutTimer;
+    private final FailureDetector failureDetector;
     private final RoundTripEstimator estimator = new RoundTripEstimator();
 
     private final PeerClock peerClock = new PeerClock();
@@ -76,7 +65,8 @@ public final class LinkProber {
         this.link = link;
         this.onChange = onChange;
         this.probeTimer = loop.createTimer(this::sendProbe);
-        this.timeoutTimer = loop.createTimer(this::checkTimeout);
+        this.failureDetector = new FailureDetector(
+                loop, Timeouts.DEFAULTS.linkTimeoutNs(), this::getLastInputNs, () -> setResponsive(false));
     }
 
     /** Answers the probe that {@code connection} has just received. */
@@ -139,7 +129,7 @@ public final class LinkProber {
         if (running && !probeRequested) {
             probeRequested = true;
             if (!awaitingReply) {
-                probeTimer.schedule(sentNs + ACTIVE_INTERVAL_NS - loop.getNowNs());
+                probeTimer.schedule(sentNs + Timeouts.DEFAULTS.heartbeatIntervalNs() - loop.getNowNs());
             }
         }
     }
@@ -154,7 +144,7 @@ public final class LinkProber {
         awaitingReply = true;
         probeRequested = false;
         sentNs = loop.refreshTime();
-        timeoutTimer.schedule(getTimeoutNs());
+        failureDetector.start();
         sentBehindBacklog = link.sendProbe();
     }
 
@@ -171,12 +161,16 @@ public final class LinkProber {
 
         answeredSentNs = sentNs;
         awaitingReply = false;
-        timeoutTimer.cancel();
+        failureDetector.stop();
+        failureDetector.recordDelay(lastWireTimeNs);
         if (isStarting()) {
             sendProbe();
         } else {
-            probeTimer.schedule(
-                    sentNs + (probeRequested || !hasConverged() ? ACTIVE_INTERVAL_NS : IDLE_INTERVAL_NS) - nowNs);
+            probeTimer.schedule(sentNs
+                    + (probeRequested || !hasConverged()
+                            ? Timeouts.DEFAULTS.heartbeatIntervalNs()
+                            : Timeouts.DEFAULTS.idleProbeIntervalNs())
+                    - nowNs);
         }
         setResponsive(true);
     }
@@ -185,7 +179,7 @@ public final class LinkProber {
         running = false;
         responsive = false;
         probeTimer.cancel();
-        timeoutTimer.cancel();
+        failureDetector.stop();
     }
 
     /** Returns whether too few probes have been answered to know the round trip. */
@@ -198,18 +192,9 @@ public final class LinkProber {
         return estimator.getUpperBoundNs() - estimator.getPathDelayNs() < OrderLimits.MAX_QUEUED_NS;
     }
 
-    private long getTimeoutNs() {
-        return TIMEOUT_MARGIN_NS + estimator.getUpperBoundNs();
-    }
-
-    private void checkTimeout() {
-        long remainingNs =
-                Math.min(link.getLastInputNs(), sentNs + MAX_EXTENSION_NS) + getTimeoutNs() - loop.getNowNs();
-        if (remainingNs > 0) {
-            timeoutTimer.schedule(remainingNs);
-        } else {
-            setResponsive(false);
-        }
+    /** A reply can be queued behind reports, so other messages count too, until the next idle probe would be due. */
+    private long getLastInputNs() {
+        return Math.min(link.getLastInputNs(), sentNs + Timeouts.DEFAULTS.idleProbeIntervalNs());
     }
 
     private void setResponsive(boolean value) {

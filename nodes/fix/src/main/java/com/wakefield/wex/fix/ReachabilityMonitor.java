@@ -20,7 +20,9 @@ import com.wakefield.wex.transport.Connector;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.liveness.FailureDetector;
 import com.wakefield.wex.transport.liveness.Move;
+import com.wakefield.wex.transport.liveness.Timeouts;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +42,7 @@ final class ReachabilityMonitor {
     private static final int MIN_INFERIOR_CHECK_COUNT = 6;
 
     private static final ConnectionOptions OPTIONS =
-            new ConnectionOptions(1024, 64 * 1024, CHECK_INTERVAL_NS, MAX_SILENT_CHECK_COUNT * CHECK_INTERVAL_NS);
+            new ConnectionOptions(1024, 64 * 1024, CHECK_INTERVAL_NS, Timeouts.DEFAULTS.lingerNs());
 
     private final EventLoop loop;
     private final Replica<?> replica;
@@ -97,7 +99,7 @@ final class ReachabilityMonitor {
         hasGateway = false;
         partitionCount = 0;
         for (Gateway gateway : gateways.values()) {
-            if (gateway.silentCheckCount < MAX_SILENT_CHECK_COUNT) {
+            if (gateway.isResponsive) {
                 hasGateway = true;
                 partitionCount = Math.max(partitionCount, gateway.partitionCount);
             }
@@ -106,7 +108,12 @@ final class ReachabilityMonitor {
 
     private final class Gateway implements ConnectionHandler {
         private final Connector connector;
-        private int silentCheckCount = MAX_SILENT_CHECK_COUNT;
+        private final FailureDetector failureDetector = new FailureDetector(
+                loop,
+                Timeouts.DEFAULTS.settlingTimeNs() + CHECK_INTERVAL_NS,
+                () -> Long.MIN_VALUE,
+                () -> this.isResponsive = false);
+        private boolean isResponsive;
         private int partitionCount;
 
         Gateway(Endpoint endpoint) {
@@ -124,18 +131,20 @@ final class ReachabilityMonitor {
                 throw frame.createUnexpectedTypeException();
             }
             partitionCount = frame.decode(new FixReachabilityDecoder()).partitionCount();
-            silentCheckCount = 0;
+            isResponsive = true;
+            failureDetector.stop();
             updateCounts();
         }
 
         @Override
         public void onClose(Connection connection, DisconnectReason reason, String message) {
-            silentCheckCount = MAX_SILENT_CHECK_COUNT;
+            isResponsive = false;
+            failureDetector.stop();
         }
 
         private void sendQuery() {
-            silentCheckCount = Math.min(silentCheckCount + 1, MAX_SILENT_CHECK_COUNT);
             if (connector.getConnection().isOpen()) {
+                failureDetector.start();
                 connector.getConnection().append(new FixReachabilityEncoder()).tradingDay(tradingDay);
             }
         }

@@ -1,8 +1,7 @@
 package com.wakefield.wex.gateway;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.liveness.Timeouts;
 import java.util.List;
 
 /**
@@ -10,16 +9,14 @@ import java.util.List;
  * dead process and a firewall both refuse connections, so a refusal counts only if no primary hears from that gateway.
  */
 final class IsolationDetector {
-    private static final long CHECK_INTERVAL_NS = MILLISECONDS.toNanos(50);
 
     /** For connecting to a peer and its first reply. */
-    private static final long REPLY_TIMEOUT_NS = MILLISECONDS.toNanos(300);
+    private static final long REPLY_TIMEOUT_NS =
+            Timeouts.DEFAULTS.maxRetryDelayNs() + Timeouts.DEFAULTS.checkIntervalNs();
 
     /** The gateways notice a partition's failure, and its return, at different times. */
-    private static final long MIN_STABLE_DURATION_NS = MILLISECONDS.toNanos(700);
-
-    /** A primary that is often late must not cause new connections to all peers each time. */
-    private static final long QUERY_LINGER_NS = MILLISECONDS.toNanos(2_000);
+    private static final long MIN_STABLE_DURATION_NS =
+            Timeouts.DEFAULTS.settlingTimeNs() + Timeouts.DEFAULTS.idleProbeIntervalNs();
 
     private static final int CHECKS_PER_MEMBER_QUERY = 2;
 
@@ -43,7 +40,7 @@ final class IsolationDetector {
     }
 
     void start() {
-        loop.createTimer(this::checkPartitions).scheduleRepeating(CHECK_INTERVAL_NS);
+        loop.createTimer(this::checkPartitions).scheduleRepeating(Timeouts.DEFAULTS.checkIntervalNs());
     }
 
     /** Returns whether the rest of the cluster may have changed its day or its accounts without this gateway. */
@@ -58,7 +55,7 @@ final class IsolationDetector {
         checkCount++;
         for (PartitionClient partition : partitions) {
             if (!partition.hasResponsivePrimary()) {
-                queryEndNs = nowNs + QUERY_LINGER_NS;
+                queryEndNs = nowNs + Timeouts.DEFAULTS.lingerNs();
                 checkPartition(partition, nowNs);
             }
         }

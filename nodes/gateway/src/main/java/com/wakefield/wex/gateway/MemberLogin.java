@@ -1,7 +1,5 @@
 package com.wakefield.wex.gateway;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.gateway.RequestMeter.LoginMeter;
 import com.wakefield.wex.protocol.PartitionLists;
@@ -17,6 +15,7 @@ import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
+import com.wakefield.wex.transport.liveness.Timeouts;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -32,12 +31,6 @@ import org.agrona.concurrent.UnsafeBuffer;
  * closes first.
  */
 final class MemberLogin {
-    private static final long POLL_INTERVAL_NS = MILLISECONDS.toNanos(10);
-
-    /**
-     * A primary that responds but has not answered by now does not delay trading on the other partitions any longer.
-     */
-    private static final long PHASE_TIMEOUT_NS = MILLISECONDS.toNanos(500);
 
     private enum Phase {
         CHECKING_POSITIONS,
@@ -96,9 +89,9 @@ final class MemberLogin {
         this.resumeChecks = new ResumeCheck[partitions.size()];
         this.loginPositions = new long[partitions.size()];
         this.requestRouter = new RequestRouter(loop, directory, account, id.number(), output, routes);
-        this.phaseDeadlineNs = startNs + PHASE_TIMEOUT_NS;
+        this.phaseDeadlineNs = startNs + Timeouts.DEFAULTS.settlingTimeNs();
         this.pollTimer = loop.createTimer(this::poll);
-        pollTimer.scheduleRepeating(POLL_INTERVAL_NS);
+        pollTimer.scheduleRepeating(Timeouts.DEFAULTS.heartbeatIntervalNs());
         partitions.forEach(this::addPartition);
         member.getMover().addLogin(this);
         advancePhase();
@@ -278,7 +271,7 @@ final class MemberLogin {
         }
         if (phase == Phase.CHECKING_POSITIONS && isPhaseComplete(index -> resumeChecks[index].isValid())) {
             phase = Phase.AWAITING_CONFIRMATIONS;
-            phaseDeadlineNs = loop.getNowNs() + PHASE_TIMEOUT_NS;
+            phaseDeadlineNs = loop.getNowNs() + Timeouts.DEFAULTS.settlingTimeNs();
             partitions.forEach(this::submitInput);
         }
         if (phase == Phase.AWAITING_CONFIRMATIONS && isPhaseComplete(index -> routes[index].isConfirmed())) {
@@ -304,17 +297,18 @@ final class MemberLogin {
                 .allMatch(partition -> hasAnswered.test(partition.getIndex()) || mayProceedWithout(partition));
     }
 
+    /** A primary that responds but has not answered in time does not delay trading on the other partitions. */
     private boolean mayProceedWithout(PartitionClient partition) {
         return switch (partition.getLocator().getReachability()) {
             case REACHED ->
                 !resumeChecks[partition.getIndex()].isReportMissing()
                         && loop.getNowNs() >= phaseDeadlineNs
-                        && partition.getLocator().getReachedDurationNs() >= PHASE_TIMEOUT_NS;
+                        && partition.getLocator().getReachedDurationNs() >= Timeouts.DEFAULTS.settlingTimeNs();
             case UNKNOWN -> false;
             case DOWN, PRESUMED_DOWN ->
                 phase == Phase.CHECKING_POSITIONS
                         || !partition.getLocator().hasPrimary()
-                        || loop.getNowNs() - startNs >= PHASE_TIMEOUT_NS;
+                        || loop.getNowNs() - startNs >= Timeouts.DEFAULTS.settlingTimeNs();
             case CUT_OFF ->
                 member.getMover().hasReturned(this)
                         && partitions.stream().anyMatch(PartitionClient::hasResponsivePrimary);

@@ -1,12 +1,11 @@
 package com.wakefield.wex.gateway;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.wakefield.wex.config.NodeCounts;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.LinkProber;
 import com.wakefield.wex.transport.Timer;
+import com.wakefield.wex.transport.liveness.Timeouts;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,12 +21,6 @@ final class ReplicaLinks {
     /** Responsive links first, and among those the shortest. */
     static final Comparator<ReplicaLink> PREFERENCE = Comparator.comparing((ReplicaLink link) -> !link.isResponsive())
             .thenComparing(link -> link.getRoute().size());
-
-    /** A failover after a crash takes less, and needs no detour. */
-    private static final long OPEN_DELAY_NS = MILLISECONDS.toNanos(10);
-
-    /** The primary must hear of the direct route before the detour closes, or it would see members as disconnected. */
-    private static final long CLOSE_DELAY_NS = MILLISECONDS.toNanos(1_000);
 
     private final Function<List<Integer>, ReplicaLink> linkFactory;
     private final List<ReplicaLink> directLinks;
@@ -97,12 +90,14 @@ final class ReplicaLinks {
         if (hasPrimary) {
             openTimer.cancel();
         } else if (!openTimer.isScheduled()) {
-            openTimer.schedule(OPEN_DELAY_NS);
+            // A failover after a crash takes less, and needs no detour.
+            openTimer.schedule(Timeouts.DEFAULTS.heartbeatIntervalNs());
         }
         if (!hasPrimary || !directLinks.contains(primary)) {
             closeTimer.cancel();
         } else if (links.size() > directLinks.size() && !closeTimer.isScheduled()) {
-            closeTimer.schedule(CLOSE_DELAY_NS);
+            // The primary must hear of the direct route first, or it would see the members as disconnected.
+            closeTimer.schedule(Timeouts.DEFAULTS.lingerNs());
         }
     }
 

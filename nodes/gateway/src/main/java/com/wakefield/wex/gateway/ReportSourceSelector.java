@@ -6,6 +6,7 @@ import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
 import com.wakefield.wex.transport.liveness.HealthMeter;
+import com.wakefield.wex.transport.liveness.Timeouts;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -28,8 +29,6 @@ final class ReportSourceSelector {
      * timeouts: if the gateway's own network is the bottleneck, every source is late, and a change repeats reports.
      */
     private static final long MIN_SUBSTITUTE_DURATION_NS = MILLISECONDS.toNanos(100);
-
-    private static final long POSITION_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(50);
 
     private static final Comparator<ReplicaLink> PREFERENCE =
             Comparator.comparing((ReplicaLink link) -> !isHealthy(link)).thenComparing(ReplicaLinks.PREFERENCE);
@@ -59,7 +58,7 @@ final class ReportSourceSelector {
         this.links = links;
         this.router = router;
         this.lagTimer = loop.createTimer(this::replaceSourceIfLate);
-        loop.createTimer(this::comparePositions).scheduleRepeating(POSITION_CHECK_INTERVAL_NS);
+        loop.createTimer(this::comparePositions).scheduleRepeating(Timeouts.DEFAULTS.checkIntervalNs());
     }
 
     /** Chooses among the serving replicas of {@code currentEpoch}. */

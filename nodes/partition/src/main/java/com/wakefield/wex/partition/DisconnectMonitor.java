@@ -13,6 +13,7 @@ import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
+import com.wakefield.wex.transport.liveness.Timeouts;
 import java.util.Map;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -34,9 +35,6 @@ final class DisconnectMonitor {
 
     /** Each input may cancel a whole step of orders, so those of a failed gateway's sessions are this far apart. */
     private static final long CANCEL_INTERVAL_NS = MILLISECONDS.toNanos(1);
-
-    /** How long a gateway whose link has closed may need to open another, through a backup. */
-    private static final long DETOUR_TIMEOUT_NS = MILLISECONDS.toNanos(250);
 
     private final EventLoop loop;
     private final Replica<PartitionState> replica;
@@ -111,8 +109,9 @@ final class DisconnectMonitor {
         presencesByLoginToken.values().removeIf(presence -> presence.link() == link);
     }
 
+    /** The gateway gets the time to open another link, through a backup. */
     void onLinkClose(Connection link) {
-        long expiryNs = loop.getNowNs() + DETOUR_TIMEOUT_NS;
+        long expiryNs = loop.getNowNs() + Timeouts.DEFAULTS.maxRetryDelayNs();
         presencesByLoginToken.replaceAll((loginToken, presence) -> presence.link() == link && presence.isConnected()
                 ? new Presence(link, presence.session(), presence.loginNumber(), presence.clientId(), expiryNs)
                 : presence);
@@ -120,7 +119,7 @@ final class DisconnectMonitor {
 
     /** Every gateway of the cluster has opened a link, on which its logins follow. */
     void onAllGatewaysConnected() {
-        gatewayDeadlineNs = Math.min(gatewayDeadlineNs, loop.getNowNs() + DETOUR_TIMEOUT_NS);
+        gatewayDeadlineNs = Math.min(gatewayDeadlineNs, loop.getNowNs() + Timeouts.DEFAULTS.maxRetryDelayNs());
     }
 
     private void pollSessions() {

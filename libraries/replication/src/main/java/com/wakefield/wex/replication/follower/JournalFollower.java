@@ -26,6 +26,7 @@ import com.wakefield.wex.transport.Connector;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
+import com.wakefield.wex.transport.liveness.Timeouts;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -43,7 +44,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class JournalFollower {
     private static final Logger LOG = LoggerFactory.getLogger(JournalFollower.class);
-    private static final long CHECK_INTERVAL_NS = MILLISECONDS.toNanos(50);
 
     /** A live replica sends its saved position every 50 ms. */
     private static final long SILENCE_TIMEOUT_NS = MILLISECONDS.toNanos(200);
@@ -92,7 +92,8 @@ public final class JournalFollower {
     private final List<ReplicaLink> links = new ArrayList<>();
     private final SavedEntriesDecoder entriesDecoder = new SavedEntriesDecoder();
     private final LinkProbeEncoder probeEncoder = new LinkProbeEncoder();
-    private final SavedPositionHistory history = new SavedPositionHistory(CHECK_INTERVAL_NS, MAX_CURRENT_LAG_NS);
+    private final SavedPositionHistory history =
+            new SavedPositionHistory(Timeouts.DEFAULTS.checkIntervalNs(), MAX_CURRENT_LAG_NS);
     private final @Nullable BatchCompressor compressor;
     private final LogRecord entry = new LogRecord();
     private @Nullable ReplicaLink source;
@@ -136,7 +137,7 @@ public final class JournalFollower {
         }
         this.choiceIndex = options.choiceIndex();
         this.checkTimer = loop.createTimer(this::checkSource);
-        checkTimer.scheduleRepeating(CHECK_INTERVAL_NS);
+        checkTimer.scheduleRepeating(Timeouts.DEFAULTS.checkIntervalNs());
     }
 
     public SavedEntry getSeenEntry() {
