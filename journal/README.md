@@ -26,6 +26,8 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [one-partition](one-partition.md) | One partition at 1.5 million messages a second, against Aeron Cluster |
 | [order-age](order-age.md) | Measuring an order's whole wait, stopping at a stall, and sharing the window |
 | [two-order-limits](two-order-limits.md) | A queue limit on running clocks, and a deadline for everything else |
+| [slow-machines](slow-machines.md) | One health measure, and when a primary or a gateway gives its work away |
+| [failover-pause](failover-pause.md) | Why a killed process closed its sockets late; the failure detector; the standby connection |
 | [network-cuts](network-cuts.md) | Reaching a primary through its backups, and when to ask members to move |
 | [write-pacing](write-pacing.md) | Packet budgets and compression on virtual networks |
 | [flush-policy](flush-policy.md) | Batching writes by load on every network, sleeping under load, and why there is no native transport |

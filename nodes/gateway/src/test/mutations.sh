@@ -90,6 +90,9 @@ test=gateway.OrderAttributesTest#shouldKeepEachOrdersAttributesThroughQueuesAFai
   'longFrames.getOffset(slots.getBuffer().getLong(slotOffset + LONG_FRAME_SEQUENCE_OFFSET))' 'longFrames.getHeadOffset()'
 
 # Slow machines
+test=gateway.SlowMachineTest#shouldNotReturnToTheReportsOfASlowBackup \
+  define_mutation return-to-a-slow-backup ReportSourceSelector \
+  'preferred.getMachineDelayNs()' '0'
 test=gateway.SlowMachineTest#shouldNotMoveBetweenEquallyNoisyMachines \
   define_mutation move-after-one-slow-sample HealthMeter \
   'minNs = Math.min(minNs, recentNs);' 'minNs = sampleNs;'

@@ -36,8 +36,6 @@ final class ReachabilityMonitor {
     private static final Move MOVE =
             new Move(Move.Reason.UNREACHABLE, "that node reaches more partitions, or it cannot read old messages");
     private static final long CHECK_INTERVAL_NS = MILLISECONDS.toNanos(250);
-    // Time is counted in checks, so that a pause of this process is not taken for a cut.
-    private static final int MAX_SILENT_CHECK_COUNT = 4;
     /** A handover disconnects every member, so it waits for the other nodes to notice a shared outage. */
     private static final int MIN_INFERIOR_CHECK_COUNT = 6;
 

@@ -45,6 +45,16 @@ class GatewayCutTest {
     }
 
     @Test
+    void shouldLeaveASlowGatewayWithoutALogout() {
+        exchange.getProcess(gateway).startRepeatedPauses(() -> 15_000_000, () -> 15_000_000);
+        exchange.runForMs(1_000);
+
+        exchange.getProcess(gateway).pause();
+
+        assertThat(measureCancelNs()).isLessThan(MILLISECONDS.toNanos(10));
+    }
+
+    @Test
     void shouldCancelWhileTheFixPrimaryIsCutOffFromTheGateway() {
         network.partition(exchange.getFixPrimary().host(), gateway.host());
 

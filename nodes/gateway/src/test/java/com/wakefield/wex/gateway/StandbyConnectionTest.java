@@ -38,7 +38,6 @@ class StandbyConnectionTest {
                 .isBetween(20L, 25L);
     }
 
-    /** In the first case, the standby connection has yet to open. */
     @ParameterizedTest
     @ValueSource(ints = {0, 60_000})
     void shouldCancelWithin100MsAfterTheGatewayFreezes(int idleMs) {

@@ -39,7 +39,9 @@ final class PortFuzzTarget implements FuzzTarget {
     @Override
     public List<byte[]> createSeeds() {
         byte[] messages = Frames.concatenate(Stream.concat(
-                        SampleMessages.createClientMessages(service).stream(),
+                        Stream.concat(
+                                SampleMessages.createStandbyMessages(service).stream(),
+                                SampleMessages.createClientMessages(service).stream()),
                         SampleMessages.createOrdersWithAttributes(service).stream())
                 .toList());
         List<byte[]> seeds = new ArrayList<>();

@@ -26,11 +26,13 @@ import com.wakefield.wex.protocol.codec.FeedStatusEncoder;
 import com.wakefield.wex.protocol.codec.FollowRequestEncoder;
 import com.wakefield.wex.protocol.codec.FollowResponseEncoder;
 import com.wakefield.wex.protocol.codec.FollowResult;
+import com.wakefield.wex.protocol.codec.GatewayFailureEncoder;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.protocol.codec.LoginAcceptedEncoder;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.LoginRejectReason;
 import com.wakefield.wex.protocol.codec.LoginRejectedEncoder;
+import com.wakefield.wex.protocol.codec.MoveSessionEncoder;
 import com.wakefield.wex.protocol.codec.OpenDatagramsEncoder;
 import com.wakefield.wex.protocol.codec.OpenFeedEncoder;
 import com.wakefield.wex.protocol.codec.OpenLinkEncoder;
@@ -50,6 +52,7 @@ import com.wakefield.wex.protocol.codec.SegmentRequestEncoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.SnapshotChunkEncoder;
 import com.wakefield.wex.protocol.codec.SnapshotRequestEncoder;
+import com.wakefield.wex.protocol.codec.StandbyEncoder;
 import com.wakefield.wex.protocol.codec.StartDatagramsEncoder;
 import com.wakefield.wex.protocol.codec.StartLiveReportsEncoder;
 import com.wakefield.wex.protocol.codec.StopDatagramsEncoder;
@@ -65,6 +68,7 @@ import com.wakefield.wex.protocol.codec.VoteRequestEncoder;
 import com.wakefield.wex.protocol.codec.VoteResponseEncoder;
 import com.wakefield.wex.testsupport.Frames;
 import com.wakefield.wex.transport.Credentials;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -112,6 +116,18 @@ final class SampleMessages {
         };
     }
 
+    /** Returns what a client of {@code service} may send before {@link #createClientMessages}. */
+    static List<byte[]> createStandbyMessages(Service service) {
+        return service == Service.ORDER
+                ? List.of(
+                        encode(new StandbyEncoder(), standby -> {}),
+                        encode(
+                                new GatewayFailureEncoder(),
+                                failure -> {},
+                                "gateway:7000".getBytes(StandardCharsets.UTF_8)))
+                : List.of();
+    }
+
     static List<String> createJsonRequests() {
         return """
                 {"type":"subscribe","symbols":["ACME","NONE"],"min_sequences":{"ACME":1}}
@@ -138,6 +154,7 @@ final class SampleMessages {
                         new ReportEncoder(),
                         report ->
                                 report.reportType(ReportType.BUSY).requestId(2).orderId(1)),
+                encode(new MoveSessionEncoder(), move -> {}, "gateway:7000".getBytes(StandardCharsets.UTF_8)),
                 encode(
                         new LoginRejectedEncoder(),
                         rejected -> rejected.reason(LoginRejectReason.STALE_LOGIN_NUMBER)

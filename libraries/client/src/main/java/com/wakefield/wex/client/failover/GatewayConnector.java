@@ -59,6 +59,7 @@ public final class GatewayConnector implements GatewayWatchdog.Listener {
     private int skippedCount;
 
     private boolean isMoveRequested;
+    private boolean hasLoggedIn;
     private boolean closed;
 
     public GatewayConnector(
@@ -96,12 +97,17 @@ public final class GatewayConnector implements GatewayWatchdog.Listener {
         watchdog.onRequestSent();
     }
 
-    /** The standby connection follows after a random delay, so that it adds nothing to a burst of logins. */
+    /** The first standby connection precedes trading. A later one waits, to add nothing to a failover's logins. */
     public void onLoginAccepted() {
         closePrevious();
         skippedCount = 0;
         standbyBackoff.resetDelay();
-        scheduleStandby();
+        if (hasLoggedIn) {
+            scheduleStandby();
+        } else {
+            hasLoggedIn = true;
+            openStandby();
+        }
         watchdog.onRequestSent();
     }
 

@@ -123,7 +123,7 @@ public final class OrderPathWarmUp {
             rounds.runRound(() -> runIterationWithFault(nodes::startHandovers));
             nodes.restartPrimaries();
             rounds.runRound(() -> runIterationWithFault(this::pauseAnyNode));
-            nodes.restartGateways();
+            nodes.restartGateway(cycle % 2);
             rounds.runRound(() -> runIterationWithFault(this::pauseAnyNode));
         }
         // A publisher's matcher has other listeners, for which the replica's should not be optimized.

@@ -83,8 +83,9 @@ final class PrivateNodes implements AutoCloseable {
         nodes.replaceAll(running -> running.node().getRole() == Node.Role.PRIMARY ? restartNode(running) : running);
     }
 
-    void restartGateways() {
-        nodes.replaceAll(running -> running.config().kind() == NodeKind.GATEWAY ? restartNode(running) : running);
+    void restartGateway(int index) {
+        NodeConfig gateway = config.getNodes(NodeKind.GATEWAY).get(index);
+        nodes.replaceAll(running -> running.config().equals(gateway) ? restartNode(running) : running);
     }
 
     void stopPublishers() {

@@ -50,7 +50,11 @@ final class WarmUpTraffic implements WarmUpClients {
         List<NodeConfig> gateways = config.getNodes(NodeKind.GATEWAY);
         for (Account account : config.getAccounts(AccessProtocol.NATIVE)) {
             Endpoint gateway = gateways.get(account.session() % gateways.size()).getEndpoint(Service.ORDER);
-            SessionOptions options = new SessionOptions(List.of(gateway), account.credentials(), config.tradingDay());
+            Endpoint standby =
+                    gateways.get((account.session() + 1) % gateways.size()).getEndpoint(Service.ORDER);
+            // The sessions without a standby connection keep both gateways busy after a restart of either.
+            List<Endpoint> endpoints = account.session() % 4 < 2 ? List.of(gateway) : List.of(gateway, standby);
+            SessionOptions options = new SessionOptions(endpoints, account.credentials(), config.tradingDay());
             sessions.add(
                     new TradingSession(loop, options, report -> reportCount += report.symbolSequence() == 0 ? 0 : 1));
         }

@@ -1,0 +1,43 @@
+# The pause of a failover
+
+**Problem.** At the peak, a killed primary left a gap of 50 to 70 ms, no less than a frozen one, although a handover takes 7 ms. A frozen gateway kept its members from canceling for 2.4 s.
+
+## A killed process is silent before it is closed
+
+**Wrong guess:** cold election code. The warm-up already runs elections. But Linux frees a dying process's memory before it closes its files, so the peers see nothing meanwhile. From SIGKILL to the end of file, one run each on a busy host:
+
+| Process | Memory in 4 KiB pages | ms |
+|---|---|---|
+| Empty | | 0.4 |
+| 600 MB; 1,500 MB | all | 38; 104 |
+| The same in huge pages | none | 4.9; 7.0 |
+| A replica, with `glibc.malloc.hugetlb=1` | 215 of 647 MB | 35 |
+| Also `top_pad` of 8 MiB | 94 of 780 MB | 19 |
+| **Also `arena_max=1` instead** | 52 of 586 MB | **10** |
+| A gateway: with `hugetlb=1`; with both | 192; 44 MB | 19; 8 |
+
+The small pages were in the arenas of other threads, mostly the compilers'. With one arena, threads share a lock, but the order path does not call `malloc`.
+A helper process that shuts the sockets down would save the rest. It was not built: it costs a process per node, and does nothing for a machine that fails.
+
+## Round trips
+
+- The voter's response now names its journal's end, so the winner streams its first entry at once. That saves one round trip, 3 ms between small machines.
+- A handover's successor stores the next epoch while the old primary still trades, which takes one sync out of the gap. With 1 ms between replicas, the simulated gap had just exceeded the 5 ms for which a gateway holds an order.
+- A backup's timeout has its own timer. A sleeping loop used to notice it at its next heartbeat, up to 10 ms later.
+
+## One failure detector
+
+`FailureDetector` is the replicas' rule, a minimum plus three times the decaying peak delay, and now also times gateways' link probes, sessions' gateways and FIX gateways' reachability queries. The mean and deviation of RFC 6298
+forget a stall within ten samples, which is too soon for a host that stalls every second. One addition: a timer that itself runs late extends the timeout once, since on a shared host the peer was probably paused too.
+Counting silence on the running clock was rejected, because a late wake-up discounts the whole sleep before it.
+
+The feeds' detectors, the connections' idle timeouts and those that compare journal positions are still separate.
+
+## The standby connection
+
+Silence alone does not show whose fault it is, and moving for the member's own network or a common overload would cause a storm of logins. So the library probes both gateways after 40 ms, and moves after 80 ms only if the standby's has
+answered at least 10 ms earlier. Only a session with an unanswered request does so; idle ones keep the 2 s timeout. Each move lengthens the next timeout. A standby's heartbeats are 5 s apart, since ordinary ones would double an idle gateway's work.
+
+**Failed.** Opening the first standby 0.75 to 1.5 s after the login stalled the load generator and the gateways for 25 ms in the first second of each run. It now opens with the login.
+
+The longest cancel with a frozen gateway was 112 ms (one run of `benchmarks/failover freeze-gateway 20000 9`, at a load average of 45), against 2,435 ms.

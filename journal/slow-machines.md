@@ -1,0 +1,49 @@
+# Slow machines
+
+**Problem.** A primary that was stopped for 15 ms of every 30 kept its role beside two healthy backups, and 21% of the requests got `BUSY`; killing it cost 0.3%. A gateway in that state cost 13%.
+On small virtual machines this is normal: the hypervisor takes up to a core from some of them, for minutes. [Architecture](../docs/architecture.md#slow-machines) has the rules that resulted.
+
+## What to measure
+
+| Option | Result |
+|---|---|
+| The heartbeats' smoothed round trip | Rejected on paper. The primary's links carry the entries and the link between the backups is empty, so in an overload every primary looks slow, and the role circles |
+| The pauses that `RunningClock` records | Rejected on paper. A primary wakes every millisecond and sees all of its pauses, while a backup sleeps through most. Equal machines would differ by role |
+| The sync time too | Left out. Two of three disks save an entry wherever the primary is, so no move avoids a slow one |
+| **How late a 10 ms timer runs, less the loop's own work, plus the lowest round trip without its waits at either end** | The same for every role and load. It misses pauses that repeat exactly every 10 ms |
+
+A replica takes its nearer peer, which is all that a primary waits for. A gateway takes the median over all replicas: the minimum would favor one that shares a replica's host, and a primary alone may itself be slow.
+
+## When to move
+
+Comparing two means fails under uniform noise, because one of three is always the unluckiest. So a node compares a lower bound of its own delay with an upper bound of the other's:
+
+- The lower bound is the least of the last eight samples of 50 ms. If a quarter of the samples hold a pause by chance, eight in a row come once an hour.
+- The upper bound includes the mean of the last 6 s, which in that case already forbids the move. It also includes the recent mean, or machines that all become slow together would look healthy to each other for seconds.
+
+In simulated time, two minutes with 0, 3, 10 or 30% of every machine's time in random pauses of 5 to 15 ms cause no move, and neither does an overload. With one sample instead of eight, that test fails.
+
+Eight samples were too slow for a network delay: with 20 ms added to the primary, 399 orders at 1,000/s were refused before the handover. The lowest of five round trips is steady, so three samples now suffice for that part, and fewer than 250 are refused.
+Pauses keep eight samples. They cause few refusals, but half of the orders of those 0.4 s are slow, which shows in the p99 of any run shorter than 20 s.
+
+**Wrong guess.** Moving the primary was not the end. Gateways returned to the reports of their preferred backup every 100 ms, because the slow machine is current between its pauses. A replica now states its delay in each probe reply.
+
+## Gateways
+
+The sessions go to one gateway, named in `MoveSession`. The receiver checks the request against its own current figures, and takes no other for 1.5 s, so two slow gateways cannot fill one spare.
+A busy receiver is limited to 150,000 requests/s in total, and gives the sessions back: otherwise a quiet morning would leave two gateways' members on one for the surge.
+An idle spare looks better than it will be under load, so accepting sessions also advances the receiver's own backoff.
+
+A resent order never trades, so the library first awaits its answers in flight, up to their deadline. It keeps the old connection until the new login is accepted, so that cancel on disconnect does not start.
+A FIX shard just reconnects, and its orders in flight get busy unless they were sequenced. A slow FIX gateway keeps its role, because a handover disconnects its members.
+
+## Measured
+
+`benchmarks/failover FAULT 20000 9` with one partition, two gateways and 40 sessions, on 16 CPUs with a load average above 40. One run each, checked; the times only show that the mechanism works.
+
+| Fault | Moves | Busy |
+|---|---|---|
+| `slow-primary` | one handover: 6.7 ms against 0.5 | 0.11% |
+| `slow-gateway` | one, of 20 sessions: 10.3 ms against 0.2 | 0.05% |
+
+Part of the gain over 21% and 13% is that of the [two order limits](two-order-limits.md).
