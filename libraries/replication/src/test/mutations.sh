@@ -23,7 +23,7 @@ test=replication.DiskFaultTest#shouldNotCountEntriesThatAFailedSyncLeftInThePage
 define_mutation vote-before-the-epoch-is-synced Election \
   'granted && phase == VotePhase.VOTE' 'false'
 define_mutation win-before-the-epoch-is-synced Election \
-  'state.runWhenStored(() -> countVotes(round, voter));' 'countVotes(round, voter);'
+  'state.runWhenStored(() -> countVotes(round, voter, voterEnd));' 'countVotes(round, voter, voterEnd);'
 test=ReplicationScenarioTest#shouldNotApplyEntriesOfAnOlderEpochBeforeTheFirstEntryOfTheNewOneIsSaved \
   define_mutation count-older-epochs-as-saved JournalIndex \
   'epoch == lastEpoch && position > lastEpochPosition' 'true'
