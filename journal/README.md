@@ -16,6 +16,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [protections](protections.md) | Where collars, limits and self-trade prevention are enforced, and what they cost |
 | [immediate-mass-cancels](immediate-mass-cancels.md) | Keeping orders from trading while a mass cancel removes them, and replaying the earlier rules |
 | [auctions](auctions.md) | When an auction is sequenced, cancels that wait for it, pricing in steps, and the journaled clock |
+| [hidden-shares](hidden-shares.md) | Reserve and hidden orders and minimum quantities, at no cost to a plain book |
 | [price-bands](price-bands.md) | Limit up-limit down with bounded memory and work |
 | [trade-breaks](trade-breaks.md) | Breaking a trade without a history of trades in the matcher |
 | [matcher-limits](matcher-limits.md) | Bounding the work of sweeps and the total of open orders |

@@ -347,6 +347,8 @@
       <field name="Price" required="N"/>
       <field name="TimeInForce" required="N"/>
       <field name="OrderCapacity" required="N"/>
+      <field name="MinQty" required="N"/>
+      <field name="MaxFloor" required="N"/>
       <field name="LastQty" required="N"/>
       <field name="LastPx" required="N"/>
       <field name="LastLiquidityInd" required="N"/>

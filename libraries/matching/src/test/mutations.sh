@@ -49,7 +49,7 @@ test=matching.CancelFinalityTest#shouldNotTradeWithOrdersThatAKillSwitchHasYetTo
   'massCancels.add(massCancel); if (massCancel.orderId == 0) { return; }'
 test=matching.CancelFinalityTest#shouldAnswerBusyWithoutAnyEffectIfTooManyCoveredOrdersAreInTheWay \
   define_mutation remove-covered-orders-without-a-limit Matcher \
-  'preview.coveredCount > maxCount ||' ''
+  'preview.coveredHandles.size() > maxCount ||' ''
 define_mutation replace-a-covered-order Matcher \
   'if (removeIfCovered(request, handle))' 'if (false)'
 test=matching.CancelFinalityTest#shouldShareTheStepsEquallyBetweenSessions \
@@ -64,7 +64,7 @@ define_mutation lose-the-sweep-debt-in-a-snapshot LimitsSection \
 define_mutation no-sweep-debt-of-the-partition SweepMeter \
   'state.sweepDebt.addOrders(chargedCount,' 'state.sweepDebt.addOrders(0,'
 define_mutation no-total-order-limit MarketState \
-  '- orderIndex.getOrderCount();' ';'
+  '- orderIndex.getOrderCount() ' ''
 
 # Attributes
 test=matching.OrderExtensionTest#shouldReuseTheExtensionsOfClosedOrders \
@@ -108,3 +108,14 @@ test=matching.PriceBandsTest#shouldIgnoreOddLotsAndHoldAReferenceForThirtySecond
 test=matching.PriceBandsTest#shouldCancelInStepsWhatAMovedBandHasPassedAndTradeNothingMeanwhile \
   define_mutation trade-while-a-band-cancels Matcher \
   'reason == Reason.NONE && !isBusy' 'reason == Reason.NONE'
+
+# Reserve and hidden orders
+test=matching.HiddenSharesTest#shouldTradeEachNewSliceBehindTheDisplayedOrdersAndHiddenSharesLast \
+  define_mutation hidden-orders-first Matcher \
+  'BookSide.getBestKey(request.hiddenSide) < BookSide' 'BookSide.getBestKey(request.hiddenSide) <= BookSide'
+test=matching.HiddenSharesTest#shouldPublishNoChangeOfTheSharesThatAreNotDisplayed \
+  define_mutation publish-a-cancel-of-the-reserve OrderQueues \
+  'reserves.getSlice(order), sliceQuantity)' 'reserves.getSlice(order), quantity)'
+test=matching.HiddenSharesTest#shouldFillDisplayedThenReserveThenHiddenSharesInAnAuction \
+  define_mutation rank-a-renewed-slice-as-displayed AuctionSide \
+  'state.auctions.running.lastExchangeOrderId' 'Long.MAX_VALUE'

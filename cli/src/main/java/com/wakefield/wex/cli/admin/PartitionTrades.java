@@ -119,16 +119,16 @@ final class PartitionTrades implements ReportListener {
         Party seller = isBuy ? firstParty : party;
         addParty(buyer);
         addParty(seller);
-        AttributeColumns.addCells(csv, buyer.attributes);
-        AttributeColumns.addCells(csv, seller.attributes);
+        AttributeColumns.addCells(csv, AttributeColumns.PARTY_ATTRIBUTES, buyer.attributes);
+        AttributeColumns.addCells(csv, AttributeColumns.PARTY_ATTRIBUTES, seller.attributes);
         csv.endRow();
         firstParty = null;
     }
 
     private static List<String> getColumnNames() {
         List<String> names = new ArrayList<>(List.of(HEADER.split(",")));
-        names.addAll(AttributeColumns.getNames("buy_"));
-        names.addAll(AttributeColumns.getNames("sell_"));
+        names.addAll(AttributeColumns.getNames(AttributeColumns.PARTY_ATTRIBUTES, "buy_"));
+        names.addAll(AttributeColumns.getNames(AttributeColumns.PARTY_ATTRIBUTES, "sell_"));
         return names;
     }
 

@@ -34,12 +34,25 @@ final class EnterOptions {
     @Option(names = "--tag", paramLabel = "TEXT", description = "The member's own text, up to 36 ASCII characters.")
     private String tag = "";
 
+    @Option(
+            names = "--display-quantity",
+            paramLabel = "SHARES",
+            description = "Displays only this many shares at a time, at least 100. 0 hides the order.")
+    private String displayQuantity = "";
+
+    @Option(names = "--min-quantity", paramLabel = "SHARES", description = "The fewest that an IOC order may trade.")
+    private String minQuantity = "";
+
     int parseFlags() {
         return OrderFlags.encode(postOnly, MembersFile.parseSelfTradePrevention(selfTradePrevention));
     }
 
     Attributes parseAttributes() {
-        Attributes attributes = Attributes.NONE.withAccount(account).withTag(tag);
+        Attributes attributes = Attributes.NONE
+                .withAccount(account)
+                .withTag(tag)
+                .with(Attribute.DISPLAY_QUANTITY, displayQuantity)
+                .with(Attribute.MIN_QUANTITY, minQuantity);
         attributes = AttributeColumns.parseValue(attributes, Attribute.SHORT_SALE, shortSale);
         return AttributeColumns.parseValue(attributes, Attribute.CAPACITY, capacity);
     }

@@ -19,7 +19,7 @@ public final class BookEventPublisher {
         return listener != null;
     }
 
-    void publishAddition(long order) {
+    public void publishAddition(long order) {
         if (listener != null && Order.isDisplayed(order)) {
             listener.onOrderAdded(
                     Order.getListingIndex(order),
@@ -31,7 +31,9 @@ public final class BookEventPublisher {
     }
 
     void publishExecution(long order, int quantity, long matchId) {
-        if (listener != null) {
+        if (listener != null && !Order.isDisplayed(order)) {
+            listener.onHiddenOrderExecuted(Order.getListingIndex(order), Order.getPrice(order), quantity, matchId);
+        } else if (listener != null) {
             listener.onOrderExecuted(
                     Order.getListingIndex(order),
                     Order.getExchangeOrderId(order),
@@ -42,7 +44,7 @@ public final class BookEventPublisher {
     }
 
     /** Publishes a reduction or a deletion, or nothing if {@code canceledQuantity} is 0. */
-    void publishReduction(long order, int canceledQuantity) {
+    public void publishReduction(long order, int canceledQuantity) {
         if (listener == null || canceledQuantity == 0 || !Order.isDisplayed(order)) {
             return;
         }
@@ -73,7 +75,7 @@ public final class BookEventPublisher {
     }
 
     void publishAuctionExecution(long order, int price, int quantity, long matchId) {
-        if (listener != null && Order.isDisplayed(order)) {
+        if (listener != null && Order.isDisplayed(order) && quantity > 0) {
             listener.onOrderExecutedInAuction(
                     Order.getListingIndex(order), Order.getExchangeOrderId(order), price, quantity, matchId);
         }

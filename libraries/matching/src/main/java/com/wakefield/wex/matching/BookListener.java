@@ -28,6 +28,9 @@ public interface BookListener {
     void onOrderReplaced(
             int listingIndex, long previousExchangeOrderId, long exchangeOrderId, Side side, int price, int quantity);
 
+    /** A hidden order traded. Each slice of a reserve order is instead a displayed order with its own ID. */
+    default void onHiddenOrderExecuted(int listingIndex, int price, int quantity, long matchId) {}
+
     /** Like {@link #onOrderExecuted}, at an auction's price. Both orders of a trade can have this call. */
     default void onOrderExecutedInAuction(
             int listingIndex, long exchangeOrderId, int price, int quantity, long matchId) {

@@ -38,10 +38,11 @@ final class InvariantValidator {
                 extendedCount += Order.hasExtension(order) ? 1 : 0;
             }
         }
+        long sliceCount = state.reserves.getSliceCount();
         int indexedCount = state.orderIndex.getOrderCount();
-        requireEqual("the number of orders in levels", queuedCount, indexedCount);
+        requireEqual("the number of orders in levels", queuedCount, indexedCount + sliceCount);
         requireEqual("the number of orders in sessions' lists", ownedCount, indexedCount);
-        requireEqual("the number of order records with open shares", openRecordCount, indexedCount);
+        requireEqual("the number of order records with open shares", openRecordCount, indexedCount + sliceCount);
         requireEqual("the number of extension records", state.extensions.getCount(), extendedCount);
     }
 
@@ -58,11 +59,13 @@ final class InvariantValidator {
         // The close can leave a crossed book to its mass cancels.
         boolean mayBeCrossed = book.status != MarketStatus.OPEN
                 || (state.rules.hasAuctionOrders() && !state.cancelingSessions.isEmpty());
-        int bestBidKey = BookSide.getBestKey(bids);
+        int bestBidKey = Math.min(BookSide.getBestKey(bids), BookSide.getBestKey(book.getHiddenSide(Request.BUY)));
         require(
                 mayBeCrossed
                         || bestBidKey == BookSide.NO_KEY
-                        || !BookSide.isCrossedBy(offers, BookSide.toPrice(bids, bestBidKey)),
+                        || !(BookSide.isCrossedBy(offers, BookSide.toPrice(bids, bestBidKey))
+                                || BookSide.isCrossedBy(
+                                        book.getHiddenSide(Request.SELL), BookSide.toPrice(bids, bestBidKey))),
                 "the best bid is below the best offer");
         return orderCount;
     }
@@ -93,6 +96,13 @@ final class InvariantValidator {
             require(Order.getExchangeOrderId(order) > previousExchangeOrderId, "a level is in time priority");
             previousExchangeOrderId = Order.getExchangeOrderId(order);
             quantity += Order.getOpenQuantity(order);
+            if (Order.getQueue(order) == OrderQueue.RESERVE) {
+                int sliceQuantity = Order.getOpenQuantity(state.reserves.getSlice(order));
+                require(
+                        sliceQuantity > 0 && sliceQuantity <= Order.getOpenQuantity(order),
+                        "a slice is within its order");
+                quantity -= sliceQuantity;
+            }
         }
         requireEqual("a level's order count", Level.getOrderCount(level), orderCount);
         requireEqual("a level's quantity", Level.getQuantity(level), quantity);

@@ -12,6 +12,7 @@ import com.wakefield.wex.matching.book.OrderQueue;
 import com.wakefield.wex.matching.book.PriceLevels;
 import com.wakefield.wex.matching.book.PriceTrie;
 import com.wakefield.wex.matching.book.RecordPool;
+import com.wakefield.wex.matching.hidden.ReserveOrders;
 import com.wakefield.wex.matching.sweep.SweepDebt;
 import com.wakefield.wex.matching.trade.CrossLog;
 import com.wakefield.wex.matching.volatility.BandedBooks;
@@ -51,14 +52,15 @@ public final class MarketState implements AutoCloseable {
     public final List<OrderBook> books = new ArrayList<>();
     public final AuctionSchedule auctions = new AuctionSchedule();
     public final BandedBooks bandedBooks = new BandedBooks(levels);
+    public final ReserveOrders reserves = new ReserveOrders(this);
     public final LongHashSet blockedMemberIds = new LongHashSet();
     public final LongHashSet commandIds = new LongHashSet();
     public final LongArrayList brokenMatchIds = new LongArrayList();
     public final CrossLog crosses = new CrossLog();
 
     /**
-     * The listing indexes of the books that have a collar or bands, or are not open. Orders in others skip those
-     * checks.
+     * The listing indexes of the books that have a collar, bands or hidden shares, or are not open. Orders in others
+     * skip those checks.
      */
     final BitSet restrictedBooks = new BitSet();
 
@@ -137,9 +139,16 @@ public final class MarketState implements AutoCloseable {
             };
         }
         bandedBooks.updateBook(book);
+        updateRestrictedBit(book);
+    }
+
+    void updateRestrictedBit(OrderBook book) {
         restrictedBooks.set(
                 book.getListingIndex(),
-                book.status != MarketStatus.OPEN || book.collarBasisPoints != 0 || book.bands != null);
+                book.status != MarketStatus.OPEN
+                        || book.collarBasisPoints != 0
+                        || book.bands != null
+                        || book.hasHadHiddenShares);
     }
 
     /** Call this after a change of the rules of {@code session}, or of its member's kill switch. */
@@ -211,7 +220,7 @@ public final class MarketState implements AutoCloseable {
      * the largest sessions are refused first and the total is never exceeded.
      */
     boolean isAtOpenOrderLimit(Session session) {
-        long freeCount = (long) rules.maxOpenOrders() - orderIndex.getOrderCount();
+        long freeCount = (long) rules.maxOpenOrders() - orderIndex.getOrderCount() - reserves.getSliceCount();
         return session.openOrderCount
                 >= Math.min(rules.maxOpenOrdersPerSession(), freeCount * MarketRules.OPEN_ORDERS_PER_FREE_ORDER);
     }
@@ -265,6 +274,10 @@ public final class MarketState implements AutoCloseable {
         if (queue != OrderQueue.DISPLAYED && !book.hasUndisplayedQueues()) {
             book.undisplayedQueues = Book.allocateQueues(memory, book.getSymbol());
         }
+        if (queue != OrderQueue.DISPLAYED && queue.isDayLimit()) {
+            book.hasHadHiddenShares = true;
+            updateRestrictedBit(book);
+        }
         Order.setQueue(order, queue);
     }
 
@@ -284,7 +297,7 @@ public final class MarketState implements AutoCloseable {
         matchCount = Math.max(matchCount, ordinal);
     }
 
-    long assignExchangeOrderId() {
+    public long assignExchangeOrderId() {
         return MarketRules.composeExchangeId(partition, ++exchangeOrderCount);
     }
 

@@ -6,7 +6,9 @@ import com.wakefield.wex.matching.book.Book;
 import com.wakefield.wex.matching.book.BookSide;
 import com.wakefield.wex.matching.book.Order;
 import com.wakefield.wex.matching.book.OrderList;
+import com.wakefield.wex.matching.book.OrderQueue;
 import com.wakefield.wex.matching.book.RecordPool;
+import com.wakefield.wex.matching.hidden.OrderQueues;
 import com.wakefield.wex.matching.prefetch.SweepPrefetcher;
 import com.wakefield.wex.matching.sweep.SweepMeter;
 import com.wakefield.wex.matching.sweep.SweepPreview;
@@ -16,6 +18,9 @@ import com.wakefield.wex.protocol.codec.ReportType;
 
 /** Applies enters, replaces and cancels to a book. */
 public final class Matcher {
+    /** Below every key. */
+    private static final int NO_TRADE_KEY = -1;
+
     private final MarketState state;
     private final RecordPool orders;
     private final ReportWriter reports;
@@ -25,7 +30,7 @@ public final class Matcher {
     private final SweepPreview preview;
     private final BookEventPublisher bookEvents;
     private final TradeExecutor trades;
-    private final OrderCollector collector;
+    private final OrderQueues queues;
 
     Matcher(MarketState state, ReportWriter reports, BookEventPublisher bookEvents, SweepMeter meter) {
         this.state = state;
@@ -33,7 +38,7 @@ public final class Matcher {
         this.reports = reports;
         this.bookEvents = bookEvents;
         trades = new TradeExecutor(state, reports, bookEvents);
-        collector = new OrderCollector(state, bookEvents);
+        queues = new OrderQueues(state, bookEvents);
         sweepPrefetcher = new SweepPrefetcher(state);
         this.meter = meter;
         preview = new SweepPreview(state, sweepPrefetcher, meter);
@@ -55,42 +60,43 @@ public final class Matcher {
         if (isRestricted && !admitToRestrictedBook(session, request, request.side, request.mayRest())) {
             return;
         }
-        if (request.timeInForce > Request.FOK || (isRestricted && collector.isCollecting(request.listingIndex))) {
+        if (request.timeInForce > Request.FOK || (isRestricted && isCollecting(request))) {
             collectOrder(session, request, book);
             return;
         }
         long oppositeSide = Book.getOppositeSide(book, request.side);
         int limitKey =
                 isRestricted ? protections.getLimitKey(request, oppositeSide) : request.getLimitKey(oppositeSide);
-        boolean isCrossing = BookSide.getBestKey(oppositeSide) <= limitKey;
+        request.hiddenSide = isRestricted ? getHiddenSide(request, request.side) : oppositeSide;
+        boolean isCrossing = getBestKey(request, oppositeSide) <= limitKey;
         if ((isCrossing || protections.needsLevelScan(request, oppositeSide))
                 && !prepareSweep(session, request, request.quantity, oppositeSide, request.flags, limitKey)) {
             return;
         }
 
-        int price = request.price;
         int handle = orders.allocate();
         long order = acceptOrder(session, request, book, handle);
 
         if (!request.mayRest()) {
             matchImmediateOrder(session, request, book, order, limitKey);
         } else if (isCrossing) {
-            matchOrder(session, book, order, price, limitKey);
+            matchOrder(session, request, book, order, limitKey);
         }
         if (Order.getOpenQuantity(order) > 0) {
             state.registerOrder(session, request.bucket, handle, order);
-            state.levels.addOrder(Book.getSide(book, request.side), handle, order, price);
-            bookEvents.publishAddition(order);
+            queues.addDayOrder(book, handle, order, request.price);
         } else {
             state.freeOrder(handle, order);
         }
     }
 
     private void collectOrder(Session session, Request request, long book) {
-        Reason reason = collector.checkEnter(session, request);
+        Reason reason = protections.checkCollectedEnter(session, request);
         if (reason == Reason.NONE) {
             int handle = orders.allocate();
-            collector.addOrder(session, request, handle, acceptOrder(session, request, book, handle));
+            long order = acceptOrder(session, request, book, handle);
+            state.registerOrder(session, request.bucket, handle, order);
+            queues.addOrder(handle, order, OrderQueue.select(request.timeInForce, request.price == 0), request.price);
         } else {
             reports.reportRefused(session, request, ReportType.REJECTED, reason);
         }
@@ -149,8 +155,9 @@ public final class Matcher {
         massCancel.canceledCount++;
     }
 
-    /** Cancels all shares of a resting order that no request names. */
-    public void cancelRestingOrder(long book, int handle, Reason reason) {
+    /** Cancels all shares of a resting order that no request names. {@code recordHandle} may be its slice's. */
+    public void cancelRestingOrder(long book, int recordHandle, Reason reason) {
+        int handle = Order.getOrderHandle(orders.getAddress(recordHandle), recordHandle);
         long order = orders.getAddress(handle);
         cancelDownTo(
                 state.getSession(Order.getSession(order)), book, state.orderIndex.getBucket(order), handle, 0, reason);
@@ -159,13 +166,11 @@ public final class Matcher {
     /** Cancels the shares of a resting order that exceed {@code totalQuantity}, earlier fills included. */
     private void cancelDownTo(Session session, long book, long bucket, int handle, int totalQuantity, Reason reason) {
         long order = orders.getAddress(handle);
-        long side = state.getBookSide(book, order);
         int price = Order.getPrice(order);
         int canceledQuantity = Math.max(0, Order.getOpenQuantity(order) - getUnfilledQuantity(order, totalQuantity));
-        state.levels.reduceOrder(side, order, canceledQuantity);
+        queues.reduceOrder(book, order, canceledQuantity);
         Book.recordEvent(book, reports.getTimestampNs());
         reports.reportCanceled(session, book, order, canceledQuantity, price, reason);
-        bookEvents.publishReduction(order, canceledQuantity);
         state.releaseIfClosed(session, bucket, handle, order);
     }
 
@@ -186,22 +191,22 @@ public final class Matcher {
             return;
         }
         boolean isRestricted = state.restrictedBooks.get(request.listingIndex);
-        if (isRestricted && !admitToRestrictedBook(session, request, Order.getSide(order), Order.isDisplayed(order))) {
+        boolean isDayLimit = Order.isDisplayed(order) || Order.getQueue(order).isDayLimit();
+        if (isRestricted && !admitToRestrictedBook(session, request, Order.getSide(order), isDayLimit)) {
             return;
         }
         long oppositeSide = Book.getOppositeSide(book, Order.getSide(order));
         int limitKey = BookSide.toKey(oppositeSide, request.price);
         int openQuantity = getUnfilledQuantity(order, request.quantity);
         int sweepQuantity = state.rules.checksWholeSweep() ? openQuantity : request.quantity;
-        boolean isCollected =
-                !Order.isDisplayed(order) || (isRestricted && collector.isCollecting(request.listingIndex));
-        if (BookSide.getBestKey(oppositeSide) <= limitKey
-                && !isCollected
+        request.hiddenSide = isRestricted ? getHiddenSide(request, Order.getSide(order)) : oppositeSide;
+        boolean isCrossing =
+                getBestKey(request, oppositeSide) <= limitKey && isDayLimit && !(isRestricted && isCollecting(request));
+        if (isCrossing
                 && sweepQuantity > 0
                 && !prepareSweep(session, request, sweepQuantity, oppositeSide, Order.getFlags(order), limitKey)) {
             return;
         }
-        long side = state.getBookSide(book, order);
         int price = request.price;
         int canceledQuantity = Order.getOpenQuantity(order) - openQuantity;
         long previousOrderId = Order.getOrderId(order);
@@ -209,19 +214,15 @@ public final class Matcher {
         session.latestIds.addOrder(orders, request.orderId, handle);
         Book.recordEvent(book, reports.getTimestampNs());
         if (openQuantity == 0 || (price == Order.getPrice(order) && canceledQuantity >= 0)) {
-            state.levels.reduceOrder(side, order, canceledQuantity);
+            queues.reduceOrder(book, order, canceledQuantity);
             reports.reportReplaced(session, book, order, request.quantity, price, previousOrderId);
-            bookEvents.publishReduction(order, canceledQuantity);
         } else {
-            long previousExchangeOrderId = Order.getExchangeOrderId(order);
-            state.levels.reduceOrder(side, order, Order.getOpenQuantity(order));
-            Order.setOpenQuantity(order, openQuantity);
-            Order.setExchangeOrderId(order, state.assignExchangeOrderId());
-            reports.reportReplaced(session, book, order, request.quantity, price, previousOrderId);
-            if (isCollected) {
-                collector.requeueOrder(handle, order, price, previousExchangeOrderId);
+            // The covered orders that made it cross may have been removed since.
+            boolean trades = isCrossing && getBestKey(request, oppositeSide) <= limitKey;
+            if (trades || !Order.isDisplayed(order)) {
+                reenterOrder(session, request, handle, previousOrderId, trades ? limitKey : NO_TRADE_KEY);
             } else {
-                reenterOrder(session, book, handle, price, previousExchangeOrderId);
+                moveDisplayedOrder(session, request, book, handle, previousOrderId);
             }
         }
         state.releaseIfClosed(session, request.bucket, handle, order);
@@ -270,10 +271,10 @@ public final class Matcher {
         int quantity = OrderFlags.isPostOnly(flags) ? 1 : openQuantity;
         boolean isPartitionOverLimit = meter.isOverLimit(state.sweepDebt);
         int maxCount = isPartitionOverLimit ? meter.getFreeCount() : state.rules.maxSweepOrders();
-        preview.simulateSweep(session, flags, quantity, oppositeSide, limitKey, maxCount);
+        preview.simulateSweep(session, request, flags, quantity, oppositeSide, limitKey, maxCount);
         boolean exceedsFreeCount = isPartitionOverLimit
                 && (preview.exceedsMaxCount || protections.exceedsLevelCount(request, oppositeSide, maxCount));
-        if (preview.coveredCount > maxCount || exceedsFreeCount) {
+        if (preview.coveredHandles.size() > maxCount || exceedsFreeCount) {
             reports.reportRefused(session, request, ReportType.BUSY, Reason.NONE);
             return false;
         }
@@ -282,11 +283,8 @@ public final class Matcher {
             reports.reportRefused(session, request, ReportType.REJECTED, reason);
             return false;
         }
-        int handle = state.levels.getFirstOrder(oppositeSide);
-        for (int remainingCount = preview.coveredCount; remainingCount > 0; ) {
-            int nextHandle = state.levels.findNextOrder(oppositeSide, orders.getAddress(handle), limitKey);
-            remainingCount -= removeIfCovered(request, handle) ? 1 : 0;
-            handle = nextHandle;
+        for (int index = 0; index < preview.coveredHandles.size(); index++) {
+            removeIfCovered(request, preview.coveredHandles.getInt(index));
         }
         return true;
     }
@@ -305,16 +303,16 @@ public final class Matcher {
     /** Trades an order that may not rest, and cancels its remainder. */
     private void matchImmediateOrder(Session session, Request request, long book, long order, int limitKey) {
         long oppositeSide = Book.getOppositeSide(book, request.side);
-        Reason reason = request.timeInForce == Request.FOK
-                ? protections.checkFillOrKill(session, request, oppositeSide, limitKey)
+        Reason reason = request.getRequiredQuantity() > 0
+                ? protections.checkRequiredQuantity(session, request, oppositeSide, limitKey)
                 : Reason.NONE;
         if (reason == Reason.NONE) {
             int ownKey = request.getLimitKey(oppositeSide);
             // The trades move the collar.
             Reason limitReason =
                     limitKey < ownKey ? protections.getLimitReason(request, oppositeSide, limitKey) : Reason.NONE;
-            matchOrder(session, book, order, request.price, limitKey);
-            reason = BookSide.getBestKey(oppositeSide) <= ownKey ? limitReason : Reason.UNFILLED_REMAINDER;
+            matchOrder(session, request, book, order, limitKey);
+            reason = getBestKey(request, oppositeSide) <= ownKey ? limitReason : Reason.UNFILLED_REMAINDER;
         }
         if (Order.getOpenQuantity(order) > 0) {
             cancelIncomingOrder(session, book, order, request.price, reason);
@@ -328,22 +326,33 @@ public final class Matcher {
         reports.reportCanceled(session, book, order, remainder, price, reason);
     }
 
-    /** Trades or queues a replaced order that has lost its priority. */
-    private void reenterOrder(Session session, long book, int handle, int price, long previousExchangeOrderId) {
+    /** Queues a replaced order that has lost its priority and does not trade. The feed shows that as one change. */
+    private void moveDisplayedOrder(Session session, Request request, long book, int handle, long previousOrderId) {
         long order = orders.getAddress(handle);
         long side = Book.getSide(book, Order.getSide(order));
-        long oppositeSide = Book.getOppositeSide(book, Order.getSide(order));
-        if (!BookSide.isCrossedBy(oppositeSide, price)) {
-            state.levels.addOrder(side, handle, order, price);
-            bookEvents.publishReplacement(order, previousExchangeOrderId);
-            return;
-        }
-        bookEvents.publishDeletion(order, previousExchangeOrderId);
-        matchOrder(session, book, order, price, BookSide.toKey(oppositeSide, price));
+        long previousExchangeOrderId = Order.getExchangeOrderId(order);
+        state.levels.reduceOrder(side, order, Order.getOpenQuantity(order));
+        renewOrder(session, request, book, order, previousOrderId);
+        state.levels.addOrder(side, handle, order, request.price);
+        bookEvents.publishReplacement(order, previousExchangeOrderId);
+    }
+
+    /** Removes a replaced order that has lost its priority, and trades and queues it like a new limit order. */
+    private void reenterOrder(Session session, Request request, int handle, long previousOrderId, int limitKey) {
+        long book = state.bookTable.getAddress(request.listingIndex);
+        long order = orders.getAddress(handle);
+        queues.reduceOrder(book, order, Order.getOpenQuantity(order));
+        renewOrder(session, request, book, order, previousOrderId);
+        matchOrder(session, request, book, order, limitKey);
         if (Order.getOpenQuantity(order) > 0) {
-            state.levels.addOrder(side, handle, order, price);
-            bookEvents.publishAddition(order);
+            queues.addOrder(handle, order, Order.getQueue(order).getLimitQueue(), request.price);
         }
+    }
+
+    private void renewOrder(Session session, Request request, long book, long order, long previousOrderId) {
+        Order.setOpenQuantity(order, getUnfilledQuantity(order, request.quantity));
+        Order.setExchangeOrderId(order, state.assignExchangeOrderId());
+        reports.reportReplaced(session, book, order, request.quantity, request.price, previousOrderId);
     }
 
     /** Returns the handle of the order that {@code request} names, or answers the request and returns {@code NULL}. */
@@ -376,22 +385,25 @@ public final class Matcher {
         return handle != NULL && Order.getListingIndex(orders.getAddress(handle)) == request.listingIndex;
     }
 
-    private void matchOrder(Session session, long book, long incoming, int price, int limitKey) {
+    private void matchOrder(Session session, Request request, long book, long incoming, int limitKey) {
+        int price = request.price;
         long oppositeSide = Book.getOppositeSide(book, Order.getSide(incoming));
         int visitedCount = 0;
-        while (BookSide.getBestKey(oppositeSide) <= limitKey && Order.getOpenQuantity(incoming) > 0) {
+        while (getBestKey(request, oppositeSide) <= limitKey && Order.getOpenQuantity(incoming) > 0) {
             if (visitedCount == state.rules.maxSweepOrders()) {
                 cancelIncomingOrder(session, book, incoming, price, Reason.SWEEP_LIMIT);
                 break;
             }
-            long level = state.levels.getBestLevel(oppositeSide);
+            long side = BookSide.getBestKey(request.hiddenSide) < BookSide.getBestKey(oppositeSide)
+                    ? request.hiddenSide
+                    : oppositeSide;
+            long level = state.levels.getBestLevel(side);
             int restingHandle = OrderList.getFirst(level);
-            sweepPrefetcher.prefetchOrders(
-                    oppositeSide, restingHandle, visitedCount++, Order.getOpenQuantity(incoming));
+            sweepPrefetcher.prefetchOrders(side, restingHandle, visitedCount++, Order.getOpenQuantity(incoming));
             long resting = orders.getAddress(restingHandle);
             int selfTradeFlags = session.resolveSelfTradeFlags(Order.getFlags(incoming));
             if (selfTradeFlags == OrderFlags.NONE || state.getMemberId(resting) != session.memberId) {
-                trades.executeTrade(session, book, incoming, oppositeSide, level);
+                trades.executeTrade(session, book, incoming, side, level);
                 continue;
             }
             if ((selfTradeFlags & OrderFlags.CANCEL_OLDEST) != 0) {
@@ -402,6 +414,20 @@ public final class Matcher {
             }
         }
         meter.recordPass(visitedCount);
+    }
+
+    /** Such a book is also restricted. */
+    private boolean isCollecting(Request request) {
+        return state.auctions.collectingBooks.get(request.listingIndex);
+    }
+
+    private long getHiddenSide(Request request, int ownSide) {
+        return state.books.get(request.listingIndex).getHiddenSide(~ownSide);
+    }
+
+    /** Returns the best key that {@code request} can trade with, displayed or hidden. */
+    private static int getBestKey(Request request, long oppositeSide) {
+        return Math.min(BookSide.getBestKey(oppositeSide), BookSide.getBestKey(request.hiddenSide));
     }
 
     private static int getUnfilledQuantity(long order, int totalQuantity) {

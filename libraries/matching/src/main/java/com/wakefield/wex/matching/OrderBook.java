@@ -3,6 +3,7 @@ package com.wakefield.wex.matching;
 import com.wakefield.wex.matching.auction.PendingAuction;
 import com.wakefield.wex.matching.auction.RunningAuction;
 import com.wakefield.wex.matching.book.Book;
+import com.wakefield.wex.matching.book.BookSide;
 import com.wakefield.wex.matching.book.Order;
 import com.wakefield.wex.matching.book.OrderQueue;
 import com.wakefield.wex.matching.book.PriceLevels;
@@ -41,6 +42,9 @@ public final class OrderBook {
 
     /** The address of the records of the other {@link OrderQueue}s, or 0 until an order needs one. */
     long undisplayedQueues;
+
+    /** Once set, orders take the slower path that looks for hidden ones. No report depends on it. */
+    boolean hasHadHiddenShares;
 
     private final RunningAuction runningAuction;
     private final int listingIndex;
@@ -120,6 +124,19 @@ public final class OrderBook {
         return hasUndisplayedQueues()
                 && !(Book.isEmpty(getQueueAddress(OrderQueue.CLOSE_LIMIT))
                         && Book.isEmpty(getQueueAddress(OrderQueue.CLOSE_MARKET)));
+    }
+
+    /** Returns the hidden orders' side with the wire value {@code side}, or the displayed side if there can be none. */
+    public long getHiddenSide(int side) {
+        return Book.getSide(hasHadHiddenShares ? getQueueAddress(OrderQueue.HIDDEN) : book, side);
+    }
+
+    /** Returns whether that side has a hidden or a reserve order. */
+    boolean hasHiddenShares(int side) {
+        return hasHadHiddenShares
+                && (BookSide.getBestKey(getHiddenSide(side)) != BookSide.NO_KEY
+                        || BookSide.getBestKey(Book.getSide(getQueueAddress(OrderQueue.RESERVE), side))
+                                != BookSide.NO_KEY);
     }
 
     /** Returns the queues that have a {@link Book} record. */

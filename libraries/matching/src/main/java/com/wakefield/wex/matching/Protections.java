@@ -39,6 +39,17 @@ final class Protections {
         return session.isRestricted ? checkMember(session, request) : Reason.NONE;
     }
 
+    /** Checks an enter that waits for an auction. */
+    Reason checkCollectedEnter(Session session, Request request) {
+        boolean isAllowed = request.timeInForce == Request.DAY
+                || request.timeInForce == Request.ON_CLOSE
+                || (request.timeInForce == Request.ON_OPEN && getBook(request).status == MarketStatus.PRE_OPEN);
+        if (!isAllowed) {
+            return Reason.TRADING_PHASE;
+        }
+        return state.isAtOpenOrderLimit(session) ? Reason.OPEN_ORDER_LIMIT : Reason.NONE;
+    }
+
     /** Checks an enter or replace in a restricted book. {@code mayRest} means as a day limit order. */
     Reason checkSymbol(Request request, short side, boolean mayRest) {
         OrderBook book = getBook(request);
@@ -119,8 +130,31 @@ final class Protections {
         return levelScanner.getScannedLevelCount() > maxLevelCount;
     }
 
-    /** Checks whether a fill-or-kill order would fill completely at keys up to {@code limitKey}. */
-    Reason checkFillOrKill(Session session, Request request, long oppositeSide, int limitKey) {
+    /** Checks whether an enter would trade its {@link Request#getRequiredQuantity} at keys up to {@code limitKey}. */
+    Reason checkRequiredQuantity(Session session, Request request, long oppositeSide, int limitKey) {
+        boolean hasHiddenShares =
+                request.hiddenSide != oppositeSide && getBook(request).hasHiddenShares(~request.side);
+        if (request.timeInForce == Request.FOK && !hasHiddenShares) {
+            return checkFillOrKill(session, request, oppositeSide, limitKey);
+        }
+        int quantity = request.getRequiredQuantity();
+        preview.simulateSweep(
+                session, request, request.flags, quantity, oppositeSide, limitKey, state.rules.maxSweepOrders());
+        if (preview.filledQuantity == quantity) {
+            return Reason.NONE;
+        }
+        if (preview.exceedsMaxCount || preview.hasMetOwnOrder) {
+            return preview.exceedsMaxCount ? Reason.SWEEP_LIMIT : Reason.SELF_TRADE;
+        }
+        int ownKey = request.getLimitKey(oppositeSide);
+        boolean isStopped = limitKey < ownKey
+                && (state.levels.findNextKey(oppositeSide, limitKey) <= ownKey
+                        || state.levels.findNextKey(request.hiddenSide, limitKey) <= ownKey);
+        return isStopped ? getLimitReason(request, oppositeSide, limitKey) : Reason.UNFILLED_REMAINDER;
+    }
+
+    /** Reads the totals of the levels, which hold all shares of {@code oppositeSide}, instead of the orders. */
+    private Reason checkFillOrKill(Session session, Request request, long oppositeSide, int limitKey) {
         int maxOrderCount = state.rules.maxSweepOrders();
         int lastKey = levelScanner.findFillKey(
                 oppositeSide, request.getLimitKey(oppositeSide), request.quantity, maxOrderCount, Integer.MAX_VALUE);
@@ -135,7 +169,7 @@ final class Protections {
         if (!mayExceedSweepLimit && session.resolveSelfTradeFlags(request.flags) == OrderFlags.NONE) {
             return Reason.NONE;
         }
-        preview.simulateSweep(session, request.flags, request.quantity, oppositeSide, limitKey, maxOrderCount);
+        preview.simulateSweep(session, request, request.flags, request.quantity, oppositeSide, limitKey, maxOrderCount);
         if (preview.filledQuantity == request.quantity) {
             return Reason.NONE;
         }

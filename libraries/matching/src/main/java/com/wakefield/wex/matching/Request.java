@@ -35,6 +35,7 @@ public final class Request {
     static final short LIMIT = OrderType.LIMIT.value();
     static final short MARKET = OrderType.MARKET.value();
     static final short DAY = TimeInForce.DAY.value();
+    static final short IOC = TimeInForce.IOC.value();
     static final short FOK = TimeInForce.FOK.value();
     static final short ON_OPEN = TimeInForce.ON_OPEN.value();
     static final short ON_CLOSE = TimeInForce.ON_CLOSE.value();
@@ -66,6 +67,9 @@ public final class Request {
     /** The {@link OrderIndex} bucket of {@link #getIndexedOrderId}, which the queue looks up. */
     public long bucket;
 
+    /** Of an enter or replace: the opposite side's hidden orders, as {@link OrderBook#getHiddenSide} returns them. */
+    public long hiddenSide;
+
     /** Created for the first order with attributes, so that the requests of a queue stay adjacent in memory without. */
     private @Nullable UnsafeBuffer attributesBuffer;
 
@@ -73,6 +77,14 @@ public final class Request {
 
     Attributes getAttributes() {
         return hasAttributes ? requireNonNull(attributes) : Attributes.NONE;
+    }
+
+    /** Returns how many shares this enter must trade at once to trade at all, or 0. */
+    int getRequiredQuantity() {
+        if (timeInForce == FOK) {
+            return quantity;
+        }
+        return hasAttributes ? Math.max(0, getAttributes().getMinQuantity()) : 0;
     }
 
     public boolean isListed() {
@@ -134,7 +146,7 @@ public final class Request {
 
     private void copyAttributes(UnsafeBuffer frame, int length) {
         if (attributesBuffer == null || attributes == null) {
-            attributesBuffer = new UnsafeBuffer(new byte[Attributes.MAX_ORDER_LENGTH]);
+            attributesBuffer = new UnsafeBuffer(new byte[Attributes.MAX_ORDER_LENGTH + Long.BYTES]);
             attributes = new AttributeDecoder();
         }
         attributesBuffer.putBytes(0, frame, Requests.INPUT_FRAME_LENGTH, length);

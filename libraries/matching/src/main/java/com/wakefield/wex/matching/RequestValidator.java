@@ -24,7 +24,8 @@ final class RequestValidator {
             return Reason.INVALID_TIME_IN_FORCE;
         }
         boolean isMarket = request.orderType == Request.MARKET;
-        return validateTerms(request.quantity, isMarket ? request.price == 0 : Prices.isValid(request.price));
+        Reason reason = validateTerms(request.quantity, isMarket ? request.price == 0 : Prices.isValid(request.price));
+        return reason == Reason.NONE && request.hasAttributes ? validateQuantityAttributes(request) : reason;
     }
 
     static Reason validateReplace(Request request) {
@@ -37,6 +38,16 @@ final class RequestValidator {
 
     static boolean isValidSide(short side) {
         return side >= Request.BUY && side <= Request.SELL;
+    }
+
+    private static Reason validateQuantityAttributes(Request request) {
+        int displayQuantity = request.getAttributes().getDisplayQuantity();
+        int minQuantity = request.getAttributes().getMinQuantity();
+        if ((displayQuantity > 0 && displayQuantity < MarketRules.MIN_DISPLAY_QUANTITY)
+                || minQuantity > request.quantity) {
+            return Reason.INVALID_QUANTITY;
+        }
+        return minQuantity > 0 && request.timeInForce != Request.IOC ? Reason.INVALID_TIME_IN_FORCE : Reason.NONE;
     }
 
     private static boolean isShortBuy(Request request) {

@@ -4,6 +4,7 @@ import com.wakefield.wex.matching.book.Book;
 import com.wakefield.wex.matching.book.BookSide;
 import com.wakefield.wex.matching.book.Order;
 import com.wakefield.wex.matching.book.OrderList;
+import com.wakefield.wex.matching.book.OrderQueue;
 import com.wakefield.wex.matching.book.RecordPool;
 import com.wakefield.wex.protocol.codec.Liquidity;
 
@@ -21,16 +22,23 @@ public final class TradeExecutor {
         this.bookEvents = bookEvents;
     }
 
-    /** Trades {@code incoming} with the first order of {@code level}, the best of {@code oppositeSide}. */
-    void executeTrade(Session session, long book, long incoming, long oppositeSide, long level) {
+    /** Trades {@code incoming} with the first order or slice of {@code level}, the best of {@code restingSide}. */
+    void executeTrade(Session session, long book, long incoming, long restingSide, long level) {
         int restingHandle = OrderList.getFirst(level);
-        long resting = orders.getAddress(restingHandle);
-        Session restingSession = state.getSession(Order.getSession(resting));
-        int price = Order.getPrice(resting);
-        int quantity = Math.min(Order.getOpenQuantity(incoming), Order.getOpenQuantity(resting));
+        long record = orders.getAddress(restingHandle);
+        long resting = record;
+        Session restingSession = state.getSession(Order.getSession(record));
+        int price = Order.getPrice(record);
+        int quantity = Math.min(Order.getOpenQuantity(incoming), Order.getOpenQuantity(record));
         long matchId = state.assignMatchId();
 
-        state.levels.reduceOrder(oppositeSide, BookSide.getBestKey(oppositeSide), level, resting, quantity);
+        if (Order.isSlice(record)) {
+            restingHandle = Order.getOrderHandle(record, restingHandle);
+            resting = orders.getAddress(restingHandle);
+            state.reserves.reduceOrder(resting, quantity, quantity);
+        } else {
+            state.levels.reduceOrder(restingSide, BookSide.getBestKey(restingSide), level, resting, quantity);
+        }
         Order.setFilledQuantity(resting, Order.getFilledQuantity(resting) + quantity);
         Order.setOpenQuantity(incoming, Order.getOpenQuantity(incoming) - quantity);
         Order.setFilledQuantity(incoming, Order.getFilledQuantity(incoming) + quantity);
@@ -39,11 +47,14 @@ public final class TradeExecutor {
 
         reports.reportFilled(restingSession, book, resting, quantity, price, matchId, Liquidity.ADDED, session);
         reports.reportFilled(session, book, incoming, quantity, price, matchId, Liquidity.REMOVED, restingSession);
-        bookEvents.publishExecution(resting, quantity, matchId);
+        bookEvents.publishExecution(record, quantity, matchId);
+        if (record != resting) {
+            renewSlice(resting);
+        }
         state.releaseIfClosed(restingSession, state.orderIndex.getBucket(resting), restingHandle, resting);
     }
 
-    /** Trades two resting orders at an auction's {@code price}, and returns the number of shares. */
+    /** Trades two resting orders or slices at an auction's {@code price}, and returns the number of shares. */
     public int executeAuctionTrade(OrderBook book, int buyHandle, int sellHandle, int price) {
         long buy = orders.getAddress(buyHandle);
         long sell = orders.getAddress(sellHandle);
@@ -58,13 +69,29 @@ public final class TradeExecutor {
         return quantity;
     }
 
-    private void fillInAuction(long book, int handle, int quantity, int price, Session session, Session contraSession) {
+    private void fillInAuction(
+            long book, int recordHandle, int quantity, int price, Session session, Session contraSession) {
+        int handle = Order.getOrderHandle(orders.getAddress(recordHandle), recordHandle);
         long order = orders.getAddress(handle);
         long matchId = state.getLastMatchId();
-        state.levels.reduceOrder(state.getBookSide(book, order), order, quantity);
+        if (Order.getQueue(order) == OrderQueue.RESERVE) {
+            int sliceQuantity =
+                    handle != recordHandle ? quantity : state.reserves.computeSliceReduction(order, quantity);
+            state.reserves.reduceOrder(order, quantity, sliceQuantity);
+            bookEvents.publishAuctionExecution(state.reserves.getSlice(order), price, sliceQuantity, matchId);
+            renewSlice(order);
+        } else {
+            state.levels.reduceOrder(state.getBookSide(book, order), order, quantity);
+            bookEvents.publishAuctionExecution(order, price, quantity, matchId);
+        }
         Order.setFilledQuantity(order, Order.getFilledQuantity(order) + quantity);
         reports.reportFilled(session, book, order, quantity, price, matchId, Liquidity.AUCTION, contraSession);
-        bookEvents.publishAuctionExecution(order, price, quantity, matchId);
         state.releaseIfClosed(session, state.orderIndex.getBucket(order), handle, order);
+    }
+
+    private void renewSlice(long order) {
+        if (state.reserves.renewSlice(order)) {
+            bookEvents.publishAddition(state.reserves.getSlice(order));
+        }
     }
 }

@@ -5,7 +5,9 @@ import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Reports;
+import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.Reason;
@@ -71,6 +73,24 @@ abstract class EngineFixture {
                         .quantity(quantity)
                         .price(Prices.parse(price))
                         .timeInForce(timeInForce));
+    }
+
+    List<String> enterOrder(
+            Side side, long orderId, int quantity, String price, TimeInForce timeInForce, Attributes attributes) {
+        OrderInputEncoder input = new OrderInputEncoder();
+        DirectBuffer frame = Requests.allocateInput(input);
+        input.session(side == Side.BUY ? BUYER : SELLER)
+                .loginNumber(1)
+                .request()
+                .action(Action.ENTER)
+                .symbol(ACME)
+                .orderId(orderId)
+                .side(side)
+                .quantity(quantity)
+                .price(Prices.parse(price))
+                .timeInForce(timeInForce);
+        attributes.setAsPayload(input);
+        return sendInput(frame);
     }
 
     List<String> replaceBuy(long firstOrderId, long orderId, int quantity, String price) {
@@ -165,6 +185,11 @@ abstract class EngineFixture {
         public void onStatusChanged(OrderBook book) {
             bookChanges.add(
                     Symbols.decode(book.getSymbol()) + " " + book.getStatus() + " at " + book.getSymbolSequence());
+        }
+
+        @Override
+        public void onHiddenOrderExecuted(int listingIndex, int price, int quantity, long matchId) {
+            bookChanges.add("hidden " + describeTerms(quantity, price));
         }
 
         @Override

@@ -2,6 +2,7 @@ package com.wakefield.wex.matching;
 
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.ControlInputs;
+import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.OperatorCancel;
@@ -23,6 +24,7 @@ import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.LinkProgressInputEncoder;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.MarkInputEncoder;
+import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderType;
 import com.wakefield.wex.protocol.codec.RequestEncoder;
@@ -73,6 +75,7 @@ final class RandomJournal {
     private final boolean hasProtections;
     private boolean hasAuctions;
     private boolean hasBands;
+    private int hiddenInterval;
     private long timerNs;
     private final Map<Integer, Integer> loginNumbers = new HashMap<>();
     private final List<Target> targets = new ArrayList<>();
@@ -130,6 +133,19 @@ final class RandomJournal {
         for (long symbol = 1; symbol <= symbolCount; symbol++) {
             inputs.send(ControlInputs.encodeSymbolRules(symbol, middlePrice, 0, HaltReason.NONE, drawTier()));
         }
+    }
+
+    /** Adds reserve and hidden orders, and minimum quantities. */
+    void enableHiddenOrders() {
+        hiddenInterval = chooseValue(2, 4, 30);
+    }
+
+    private Attributes drawQuantityAttributes(boolean isIoc) {
+        Attributes attributes = occursOnceIn(4) ? drawAttributes() : Attributes.NONE;
+        if (isIoc || isFieldInvalid()) {
+            attributes = attributes.withMinQuantity(chooseValue(0, 1, 50, 100, 250, 1_000));
+        }
+        return attributes.withDisplayQuantity(isFieldInvalid() ? 99 : chooseValue(0, 0, 100, 100, 130, 400));
     }
 
     private int drawTier() {
@@ -212,7 +228,14 @@ final class RandomJournal {
         OrderInputEncoder input = new OrderInputEncoder();
         DirectBuffer frame = Requests.allocateInput(input);
         encodeOrderInput(input, action);
-        if (action == Action.ENTER && attributeRandom.nextInt(attributeInterval) == 0) {
+        if (action == Action.ENTER && hiddenInterval > 0 && occursOnceIn(hiddenInterval)) {
+            short timeInForce = new Frame()
+                    .wrap(frame, 0)
+                    .decode(new OrderInputDecoder())
+                    .request()
+                    .timeInForceRaw();
+            drawQuantityAttributes(timeInForce == TimeInForce.IOC.value()).setAsPayload(input);
+        } else if (action == Action.ENTER && attributeRandom.nextInt(attributeInterval) == 0) {
             drawAttributes().setAsPayload(input);
         }
         inputs.send(frame);

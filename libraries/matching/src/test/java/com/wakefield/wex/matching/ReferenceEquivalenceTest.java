@@ -73,14 +73,19 @@ class ReferenceEquivalenceTest {
         }
     }
 
-    @Property(tries = 150, seed = "20270113", shrinking = ShrinkingMode.OFF)
-    void shouldReportTheSameBytesAsTheReferenceWithTradeBreaks(@ForAll long seed) throws IOException {
-        compareMarket(seed, journal -> {});
+    @Property(tries = 200, seed = "20270114", shrinking = ShrinkingMode.OFF)
+    void shouldReportTheSameBytesAsTheReferenceWithPriceBandsAndBreaks(@ForAll long seed) throws IOException {
+        compareMarket(seed, RandomJournal::enableBands);
     }
 
-    @Property(tries = 300, seed = "20270114", shrinking = ShrinkingMode.OFF)
-    void shouldReportTheSameBytesAsTheReferenceWithPriceBands(@ForAll long seed) throws IOException {
-        compareMarket(seed, RandomJournal::enableBands);
+    @Property(tries = 300, seed = "20270115", shrinking = ShrinkingMode.OFF)
+    void shouldReportTheSameBytesAsTheReferenceWithHiddenShares(@ForAll long seed) throws IOException {
+        compareMarket(seed, journal -> {
+            journal.enableHiddenOrders();
+            if (seed % 3 == 0) {
+                journal.enableBands();
+            }
+        });
     }
 
     /** Some breaks are delayed, so that later trades, breaks and auctions precede them. */

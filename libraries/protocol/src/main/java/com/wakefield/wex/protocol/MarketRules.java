@@ -14,6 +14,9 @@ public final class MarketRules {
 
     public static final int STANDARD_ROUND_LOT = 100;
 
+    /** The smallest slice that a reserve order may ask for. */
+    public static final int MIN_DISPLAY_QUANTITY = 100;
+
     /** Sessions are numbered from 1 to this value. */
     public static final int MAX_SESSION = 65_535;
 

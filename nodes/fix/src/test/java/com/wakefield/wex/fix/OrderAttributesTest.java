@@ -2,6 +2,7 @@ package com.wakefield.wex.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.client.TradingSession;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Prices;
@@ -26,6 +27,25 @@ class OrderAttributesTest {
     @AutoClose
     private final TestExchange exchange =
             new TestExchange(TestExchange.LOG_SIZES, Map.of("snapshot_interval_bytes", "1000000"));
+
+    @Test
+    void shouldTradeAReserveOrderInSlicesAndKeepItsMaxFloorInAReplace() {
+        TestInitiator seller = exchange.logOn("fix-1");
+        TestInitiator buyer = exchange.logOn("fix-2");
+        seller.sendOrder("11=A|54=2|38=250|111=100");
+        seller.expectMessage("150=0|111=100");
+        seller.sendOrder("35=G|11=B|41=A|54=2|38=250|111=250");
+        assertThat(seller.expectMessage("35=9").get(FIX44Tags.Text)).contains("MaxFloor");
+        seller.sendOrder("35=G|11=C|41=A|54=2|38=150|111=100");
+        seller.expectMessage("150=5|111=100");
+
+        buyer.enterOrder("11=A|38=300|59=3|110=151");
+        buyer.expectMessage("150=4|14=0|110=151");
+        buyer.enterOrder("11=B|38=300|59=3|110=150");
+
+        seller.expectMessage("150=F|32=100|151=50");
+        seller.expectMessage("150=F|32=50|39=2");
+    }
 
     @Test
     void shouldRepeatTheFieldsInEveryReportOfTheOrderAndOnBothDropCopies() {

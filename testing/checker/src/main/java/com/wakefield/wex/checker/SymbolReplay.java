@@ -5,8 +5,8 @@ import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.checker.digest.Violations;
 import com.wakefield.wex.checker.reference.ReferenceBook;
 import com.wakefield.wex.protocol.MarketRules;
-import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
@@ -68,7 +68,10 @@ final class SymbolReplay {
             discardedEventCount++;
         } else if (event.symbolSequence() <= book.getSymbolSequence()) {
             compareEvents(event, expectedEvents.remove(event.getKey()));
-        } else if (receivedEvents.put(event.getKey(), new ReceivedEvent(event, terms, report.timestampNs())) != null) {
+        } else if (receivedEvents.put(
+                        event.getKey(),
+                        new ReceivedEvent(event, terms, copyEnterAttributes(report), report.timestampNs()))
+                != null) {
             compareEvents(event, null);
         } else if (event.symbolSequence() == book.getSymbolSequence() + 1) {
             executeReceivedInputs();
@@ -113,7 +116,7 @@ final class SymbolReplay {
             if (next == null) {
                 return;
             }
-            executeInput(next.event(), next.terms());
+            executeInput(next.event(), next.terms(), next.attributes());
             feeds.onInputEnd(next.timestampNs());
             if (!diverged && firstFeedViolations.isEmpty() && findings.hasViolations()) {
                 firstFeedViolations = findings.getViolations();
@@ -122,7 +125,7 @@ final class SymbolReplay {
         }
     }
 
-    private void executeInput(SymbolEvent event, RequestTerms terms) {
+    private void executeInput(SymbolEvent event, RequestTerms terms, Attributes attributes) {
         SymbolEvent.Order order = event.order();
         boolean open = book.isOpen(order.session(), order.firstOrderId());
         if (event.type() == ReportType.ACCEPTED && !open) {
@@ -133,7 +136,7 @@ final class SymbolReplay {
                     event.quantity(),
                     event.price(),
                     terms.timeInForce(),
-                    OrderFlags.NONE);
+                    attributes);
         } else if (event.type() == ReportType.REPLACED && open) {
             book.replaceOrder(order.session(), order.firstOrderId(), order.orderId(), event.quantity(), event.price());
         } else if (event.type() == ReportType.CANCELED && open && event.reason() != Reason.UNFILLED_REMAINDER) {
@@ -141,6 +144,10 @@ final class SymbolReplay {
         } else {
             compareEvents(event, null);
         }
+    }
+
+    private static Attributes copyEnterAttributes(ReportDecoder report) {
+        return report.reportType() == ReportType.ACCEPTED ? Attributes.copyFrom(report) : Attributes.NONE;
     }
 
     private void onExpectedReport(ReportDecoder report) {
@@ -174,5 +181,5 @@ final class SymbolReplay {
         static final RequestTerms REPEATED_CANCEL = new RequestTerms(TimeInForce.DAY, MarketRules.MAX_QUANTITY);
     }
 
-    private record ReceivedEvent(SymbolEvent event, RequestTerms terms, long timestampNs) {}
+    private record ReceivedEvent(SymbolEvent event, RequestTerms terms, Attributes attributes, long timestampNs) {}
 }

@@ -6,6 +6,7 @@ import com.wakefield.wex.checker.reference.ReferenceExchange;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.auction.HaltReason;
 import com.wakefield.wex.protocol.codec.Liquidity;
 import com.wakefield.wex.protocol.codec.Reason;
@@ -114,6 +115,9 @@ final class ExpectedResults {
         }
         if (report.reason() == Reason.PRICE_BAND) {
             RunLog.count("market: order stopped at a band");
+        }
+        if (report.liquidity() == Liquidity.ADDED && Attributes.copyFrom(report).getDisplayQuantity() > 0) {
+            RunLog.count("market: fill of a reserve order");
         }
         if (exchange.findDeferredCancel() != null) {
             RunLog.count("auction: deferred cancel");

@@ -30,6 +30,7 @@ final class ItchReader extends SupervisedProcess {
     private static final byte ORDER_EXECUTED_MESSAGE = 'E';
 
     private static final byte CROSS_TRADE_MESSAGE = 'Q';
+    private static final byte HIDDEN_TRADE_MESSAGE = 'P';
     private static final byte BROKEN_TRADE_MESSAGE = 'B';
     private static final int FIRST_FIELD_OFFSET = 12;
     private static final int CROSS_MATCH_ID_OFFSET = 32;
@@ -89,7 +90,7 @@ final class ItchReader extends SupervisedProcess {
 
     private void countTrades(ByteBuffer packet) {
         switch (packet.get(1)) {
-            case ORDER_EXECUTED_MESSAGE -> executionCount++;
+            case ORDER_EXECUTED_MESSAGE, HIDDEN_TRADE_MESSAGE -> executionCount++;
             case CROSS_TRADE_MESSAGE -> {
                 crossVolume += packet.getLong(FIRST_FIELD_OFFSET);
                 crossSharesByMatchId.put(packet.getLong(CROSS_MATCH_ID_OFFSET), packet.getLong(FIRST_FIELD_OFFSET));

@@ -1,6 +1,7 @@
 package com.wakefield.wex.simulator;
 
 import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
@@ -24,6 +25,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class RequestGenerator {
     static final int MID_PRICE = 100_000;
 
+    /** Marks the orders with a display or minimum quantity. It is a prime that no other order's quantity reaches. */
+    private static final int ATTRIBUTED_QUANTITY = 613;
+
     private static final int TICK = Prices.UNITS_PER_CENT;
     private static final int RECENT_REQUEST_COUNT = 16;
     private static final long UNLISTED_SYMBOL = Symbols.encode("UNLISTED");
@@ -43,17 +47,25 @@ final class RequestGenerator {
 
     /** Gives a third of the enters attributes. They follow from the order's fields, so that a retry has the same. */
     static Attributes getAttributes(RequestDecoder request) {
-        if (request.action() != Action.ENTER || request.orderId() % 3 != 0) {
+        boolean hasQuantityAttribute = request.quantity() == ATTRIBUTED_QUANTITY;
+        if (request.action() != Action.ENTER || (request.orderId() % 3 != 0 && !hasQuantityAttribute)) {
             return Attributes.NONE;
         }
         RandomGenerator random = new SplittableRandom(request.orderId() ^ request.price());
         boolean mayBeShort = request.side() == Side.SELL;
-        return Attributes.NONE
+        return (hasQuantityAttribute ? drawQuantityAttribute(request, random) : Attributes.NONE)
                 .withShortSale(mayBeShort ? Choices.pick(random, List.of(ShortSale.values())) : ShortSale.NONE)
                 .withCapacity(Choices.pick(random, List.of(Capacity.values())))
                 .withAccount(Choices.pick(
                         random, List.of("", "A", "FUND 7", "9".repeat(Attribute.ACCOUNT.getMaxLength()))))
                 .withTag(random.nextBoolean() ? "" : "tag-" + request.orderId());
+    }
+
+    private static Attributes drawQuantityAttribute(RequestDecoder request, RandomGenerator random) {
+        if (request.timeInForce() == TimeInForce.IOC) {
+            return Attributes.NONE.withMinQuantity(random.nextInt(request.quantity() + 1));
+        }
+        return Attributes.NONE.withDisplayQuantity(random.nextBoolean() ? 0 : MarketRules.MIN_DISPLAY_QUANTITY);
     }
 
     RequestDecoder createLimitOrder(long symbol, Side side, int quantity, int price, TimeInForce timeInForce) {
@@ -152,6 +164,15 @@ final class RequestGenerator {
 
     private RequestDecoder drawAuctionOrder() {
         long symbol = Choices.pick(random, symbols);
+        if (random.nextInt(3) == 0) {
+            int price = MID_PRICE + TICK * random.nextInt(-5, 6);
+            return createLimitOrder(
+                    symbol,
+                    drawSide(),
+                    ATTRIBUTED_QUANTITY,
+                    price,
+                    random.nextInt(4) == 0 ? TimeInForce.IOC : TimeInForce.DAY);
+        }
         TimeInForce timeInForce =
                 Choices.pick(random, List.of(TimeInForce.DAY, TimeInForce.ON_OPEN, TimeInForce.ON_CLOSE));
         if (random.nextInt(4) > 0) {

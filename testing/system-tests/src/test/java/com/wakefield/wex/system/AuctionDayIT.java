@@ -66,6 +66,7 @@ class AuctionDayIT extends SystemTestBase {
             reopenAfterAHalt();
             listNewIssue();
             pauseAtABand(itch, itchEndpoint);
+            tradeHiddenShares(itch, itchEndpoint);
             long brokenMatchId = breakTrade(buyer);
 
             sendBuy(buyer, "close", 30, TimeInForce.AT_THE_CLOSE);
@@ -131,6 +132,19 @@ class AuctionDayIT extends SystemTestBase {
         waitForItchEvent(itch, itchEndpoint, "VOLCO", "bands 99800-110300");
         assertThat(itch.listAuctionEvents("VOLCO"))
                 .containsSubsequence("bands 90000-110000", "bands 95000-105000", "state P LUDP", "state T");
+    }
+
+    private void tradeHiddenShares(ItchReader itch, Endpoint itchEndpoint) {
+        runWex("admin list-symbol --dir D DARKCO 10");
+        enterOrder("sell 500 DARKCO 10.00 --display-quantity 0");
+        enterOrder("sell 1000 DARKCO 10.01 --display-quantity 100");
+        enterOrder("buy 630 DARKCO 10.01 --time-in-force ioc --min-quantity 630");
+        WexProcess.waitUntil("the second slice", () -> {
+            itch.receiveMessages(itchEndpoint);
+            return itch.getLevelQuantities().getOrDefault("DARKCO SELL 100100", 0L) == 70;
+        });
+        assertThat(itch.listAuctionEvents("DARKCO")).contains("hidden trade 500@100000");
+        assertThat(runWex("book DARKCO --dir D")).contains(" 70").doesNotContain("870");
     }
 
     private long breakTrade(QuickFixMember buyer) {

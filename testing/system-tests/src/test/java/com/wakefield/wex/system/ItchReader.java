@@ -123,7 +123,7 @@ final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable 
         return brokenMatchNumbers;
     }
 
-    /** Returns the trading actions, bands, imbalances and cross trades of {@code symbol}. */
+    /** Returns the trading actions, bands, imbalances, and cross and hidden trades of {@code symbol}. */
     List<String> listAuctionEvents(String symbol) {
         return auctionEvents.stream()
                 .filter(event -> event.startsWith(symbol + " "))
@@ -225,6 +225,8 @@ final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable 
         } else if (message instanceof ITCH50.LULDAuctionCollar bands) {
             auctionEvents.add("%s bands %d-%d"
                     .formatted(decodeText(bands.stock), bands.lowerAuctionCollarPrice, bands.upperAuctionCollarPrice));
+        } else if (message instanceof ITCH50.Trade trade) {
+            auctionEvents.add("%s hidden trade %d@%d".formatted(decodeText(trade.stock), trade.shares, trade.price));
         } else if (message instanceof ITCH50.NOII imbalance) {
             auctionEvents.add("%s imbalance %c %d@%d %c%d"
                     .formatted(

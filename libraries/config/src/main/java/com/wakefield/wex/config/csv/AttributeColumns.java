@@ -16,14 +16,18 @@ public final class AttributeColumns {
     public static final List<Attribute> ATTRIBUTES =
             Arrays.stream(Attribute.values()).filter(Attribute::isSetByMember).toList();
 
+    /** Those that describe a party of a trade. The others only instruct the matcher. */
+    public static final List<Attribute> PARTY_ATTRIBUTES =
+            List.of(Attribute.SHORT_SALE, Attribute.CAPACITY, Attribute.ACCOUNT, Attribute.TAG);
+
     private AttributeColumns() {}
 
-    public static List<String> getNames(String prefix) {
-        return ATTRIBUTES.stream().map(attribute -> prefix + attribute.getKey()).toList();
+    public static List<String> getNames(List<Attribute> columns, String prefix) {
+        return columns.stream().map(attribute -> prefix + attribute.getKey()).toList();
     }
 
-    public static void addCells(CsvWriter csv, Attributes attributes) {
-        for (Attribute attribute : ATTRIBUTES) {
+    public static void addCells(CsvWriter csv, List<Attribute> columns, Attributes attributes) {
+        for (Attribute attribute : columns) {
             csv.addOptionalText(attributes.formatValue(attribute));
         }
     }
@@ -44,7 +48,7 @@ public final class AttributeColumns {
 
     /** Returns the argument of {@link #readCells}. */
     public static int[] findColumns(CsvReader csv) {
-        return getNames("").stream().mapToInt(csv::findColumn).toArray();
+        return getNames(ATTRIBUTES, "").stream().mapToInt(csv::findColumn).toArray();
     }
 
     /**

@@ -112,7 +112,7 @@ public final class AuctionPricer {
         return result;
     }
 
-    /** Returns whether the auction would leave displayed orders that cross or lock. */
+    /** Returns whether the auction would leave day limit orders that cross or lock. */
     boolean leavesBookCrossed() {
         return leavesBookCrossed;
     }
@@ -128,8 +128,8 @@ public final class AuctionPricer {
             sells.takeShares(quantity);
         } else {
             // The second test reads orders, and the first rarely passes.
-            leavesBookCrossed = isCrossed(buys.getDisplayedRank(), sells.getDisplayedRank())
-                    && isCrossed(buys.findRemainingDisplayedRank(), sells.findRemainingDisplayedRank());
+            leavesBookCrossed = isCrossed(buys.getDayLimitRank(), sells.getDayLimitRank())
+                    && isCrossed(buys.findRemainingDayLimitRank(), sells.findRemainingDayLimitRank());
         }
     }
 

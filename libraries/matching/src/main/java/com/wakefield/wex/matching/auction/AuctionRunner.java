@@ -11,6 +11,7 @@ import com.wakefield.wex.matching.OrderBook;
 import com.wakefield.wex.matching.StatusControl;
 import com.wakefield.wex.matching.TradeExecutor;
 import com.wakefield.wex.matching.auction.RunningAuction.Phase;
+import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.auction.AuctionRules;
 import com.wakefield.wex.protocol.auction.AuctionType;
 import com.wakefield.wex.protocol.auction.Imbalance;
@@ -138,6 +139,7 @@ public final class AuctionRunner {
                 book.pendingAuction.type,
                 AuctionPricer.getReference(book),
                 pricer.getCollarWidth(book));
+        running.lastExchangeOrderId = MarketRules.composeExchangeId(state.partition, state.exchangeOrderCount);
         isPricerStarted = false;
     }
 

@@ -28,15 +28,27 @@ final class AuctionSide {
     static final int END_RANK = Integer.MAX_VALUE;
 
     private static final OrderQueue[] OPENING_QUEUES = {
-        OrderQueue.DISPLAYED, OrderQueue.OPEN_LIMIT, OrderQueue.DAY_MARKET, OrderQueue.OPEN_MARKET
+        OrderQueue.DISPLAYED,
+        OrderQueue.RESERVE,
+        OrderQueue.HIDDEN,
+        OrderQueue.OPEN_LIMIT,
+        OrderQueue.DAY_MARKET,
+        OrderQueue.OPEN_MARKET
     };
     private static final OrderQueue[] CLOSING_QUEUES = {
-        OrderQueue.DISPLAYED, OrderQueue.CLOSE_LIMIT, OrderQueue.DAY_MARKET, OrderQueue.CLOSE_MARKET
+        OrderQueue.DISPLAYED,
+        OrderQueue.RESERVE,
+        OrderQueue.HIDDEN,
+        OrderQueue.CLOSE_LIMIT,
+        OrderQueue.DAY_MARKET,
+        OrderQueue.CLOSE_MARKET
     };
 
     // Indexes in those arrays.
     private static final int DISPLAYED_INDEX = 0;
-    private static final int LIMIT_INDEX = 1;
+    private static final int RESERVE_INDEX = 1;
+    private static final int HIDDEN_INDEX = 2;
+    private static final int LIMIT_INDEX = 3;
 
     /** The rank of the cursor's level. */
     int rank;
@@ -71,16 +83,18 @@ final class AuctionSide {
         }
     }
 
-    /** Returns the handle of the order with the highest priority, or {@code NULL}. */
-    int findFirstOrder(boolean includesDisplayed) {
+    /** Returns the handle of the order or slice with the highest priority, or {@code NULL}. */
+    int findFirstOrder(boolean includesDayLimitOrders) {
         int firstHandle = NULL;
         int firstRank = END_RANK;
-        for (int index = includesDisplayed ? DISPLAYED_INDEX : LIMIT_INDEX; index < queueCount; index++) {
+        int firstIndex = 0;
+        for (int index = includesDayLimitOrders ? DISPLAYED_INDEX : LIMIT_INDEX; index < queueCount; index++) {
             int queueRank = toRank(index, BookSide.getBestKey(sides[index]));
             if (queueRank != END_RANK && queueRank <= firstRank) {
                 int handle = state.levels.getFirstOrder(sides[index]);
-                if (queueRank < firstRank || getTime(handle) < getTime(firstHandle)) {
+                if (queueRank < firstRank || precedes(index, handle, firstIndex, firstHandle)) {
                     firstHandle = handle;
+                    firstIndex = index;
                     firstRank = queueRank;
                 }
             }
@@ -117,18 +131,42 @@ final class AuctionSide {
         return takenQuantity;
     }
 
-    /** Returns the rank of the first displayed level that the cursor has not passed. */
-    int getDisplayedRank() {
-        return toRank(DISPLAYED_INDEX, keys[DISPLAYED_INDEX]);
+    /** Returns the rank of the first level of day limit orders that the cursor has not passed. */
+    int getDayLimitRank() {
+        return Math.min(toRank(DISPLAYED_INDEX, keys[DISPLAYED_INDEX]), getHiddenRank());
     }
 
-    /** Returns the rank of the first displayed order that keeps shares if all those taken so far are filled. */
-    int findRemainingDisplayedRank() {
+    /** Returns the rank of the first day limit order that keeps shares if all those taken so far are filled. */
+    int findRemainingDayLimitRank() {
+        if (queueCount > 1
+                && keys[RESERVE_INDEX] != NO_KEY
+                && toRank(RESERVE_INDEX, keys[RESERVE_INDEX]) == rank
+                && Level.getQuantity(getLevel(RESERVE_INDEX)) > 0) {
+            return rank;
+        }
         int key = keys[DISPLAYED_INDEX];
         if (key != NO_KEY && toRank(DISPLAYED_INDEX, key) == rank && sumSharesBehindDisplayed() >= quantity) {
             key = state.levels.findNextKey(sides[DISPLAYED_INDEX], key);
         }
-        return toRank(DISPLAYED_INDEX, key);
+        return Math.min(toRank(DISPLAYED_INDEX, key), getHiddenRank());
+    }
+
+    private int getHiddenRank() {
+        return queueCount == 1 ? END_RANK : toRank(HIDDEN_INDEX, keys[HIDDEN_INDEX]);
+    }
+
+    /** Compares the first orders of two queues at one price. */
+    private boolean precedes(int queueIndex, int handle, int otherIndex, int otherHandle) {
+        int difference = getPriorityClass(queueIndex, handle) - getPriorityClass(otherIndex, otherHandle);
+        return difference == 0 ? getTime(handle) < getTime(otherHandle) : difference < 0;
+    }
+
+    /** A slice that the auction itself has displayed is part of its order's reserve, and so is never first. */
+    private int getPriorityClass(int queueIndex, int handle) {
+        if (queueIndex == DISPLAYED_INDEX && getTime(handle) > state.auctions.running.lastExchangeOrderId) {
+            return HIDDEN_INDEX + 1;
+        }
+        return queueIndex < LIMIT_INDEX ? queueIndex : DISPLAYED_INDEX;
     }
 
     /** Sums the orders of the cursor's level that are newer than its last displayed one, up to {@link #quantity}. */

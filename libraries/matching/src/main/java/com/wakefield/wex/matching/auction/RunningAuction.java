@@ -25,6 +25,9 @@ public final class RunningAuction {
     long collarWidth;
     long readLevelCount;
 
+    /** The newest when the auction was sequenced. */
+    long lastExchangeOrderId;
+
     // Its result.
     int price;
     long quantity;
@@ -67,6 +70,7 @@ public final class RunningAuction {
             output.writeInt(reference);
             output.writeLong(collarWidth);
             output.writeLong(readLevelCount);
+            output.writeLong(lastExchangeOrderId);
             output.writeInt(price);
             output.writeLong(quantity);
             output.writeLong(remainingQuantity);
@@ -83,6 +87,7 @@ public final class RunningAuction {
             reference = input.readInt();
             collarWidth = input.readLong();
             readLevelCount = input.readLong();
+            lastExchangeOrderId = input.readLong();
             price = input.readInt();
             quantity = input.readLong();
             remainingQuantity = input.readLong();

@@ -20,8 +20,11 @@ import org.agrona.UnsafeApi;
  *     56     4  listing index of the symbol
  *     60     2  session
  *     62     1  side, as on the wire
- *     63     1  flags, as on the wire; bits 3 to 5: its {@link OrderQueue}; bit 7: the order has an extension
+ *     63     1  flags, as on the wire; bits 3 to 5: its {@link OrderQueue}; bit 6: a slice; bit 7: it has an extension
  * </pre>
+ *
+ * <p>A <i>slice</i> is a further record for the displayed shares of a reserve order. It has its own exchange order ID,
+ * is only in a level, and has the handle of its order instead of the session's links.
  */
 public final class Order {
     public static final int BYTES = 64;
@@ -41,6 +44,7 @@ public final class Order {
     private static final int FLAGS_OFFSET = 63;
     private static final int QUEUE_SHIFT = 3;
     private static final int QUEUE_MASK = 0b111 << QUEUE_SHIFT;
+    private static final int SLICE_FLAG = 0x40;
     private static final int EXTENSION_FLAG = 0x80;
 
     private Order() {}
@@ -52,6 +56,23 @@ public final class Order {
         UnsafeApi.putChar(order + SESSION_OFFSET, (char) session);
         UnsafeApi.putByte(order + SIDE_OFFSET, (byte) side);
         UnsafeApi.putByte(order + FLAGS_OFFSET, (byte) (flags & OrderFlags.ALL));
+    }
+
+    /** Makes {@code slice} a slice of {@code order}, whose handle is {@code orderHandle}. */
+    public static void initializeSlice(long slice, long order, int orderHandle) {
+        initialize(slice, getSession(order), getFirstOrderId(order), getListingIndex(order), getSide(order), 0);
+        setOrderId(slice, getFirstOrderId(order));
+        UnsafeApi.putByte(slice + FLAGS_OFFSET, (byte) SLICE_FLAG);
+        UnsafeApi.putLong(slice + SESSION_LINKS_OFFSET, orderHandle);
+    }
+
+    public static boolean isSlice(long order) {
+        return (getFlags(order) & SLICE_FLAG) != 0;
+    }
+
+    /** Returns {@code handle}, that of {@code record}, or if that is a slice, the handle of its order. */
+    public static int getOrderHandle(long record, int handle) {
+        return isSlice(record) ? UnsafeApi.getInt(record + SESSION_LINKS_OFFSET) : handle;
     }
 
     public static long getFirstOrderId(long order) {

@@ -3,6 +3,7 @@ package com.wakefield.wex.matching.book;
 import static java.util.Objects.requireNonNull;
 
 import com.wakefield.wex.protocol.attribute.Attributes;
+import com.wakefield.wex.protocol.attribute.ShortSale;
 import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +16,10 @@ import org.jspecify.annotations.Nullable;
  *      0     4  this record's handle
  *      4     4  length of the attributes
  *      8     8  the order's latest client order ID
- *     16    96  {@link Attributes}
- *    112    16  unused
+ *     16   100  {@link Attributes}
+ *    116     4  handle of a reserve order's slice, or 0
+ *    120     4  the display quantity among the attributes, or -1
+ *    124     1  1 for a short sale that is not exempt
  * </pre>
  */
 public final class OrderExtensions {
@@ -27,6 +30,9 @@ public final class OrderExtensions {
     private static final int HANDLE_OFFSET = 0;
     private static final int ATTRIBUTES_LENGTH_OFFSET = 4;
     private static final int ATTRIBUTES_OFFSET = 16;
+    private static final int SLICE_OFFSET = 116;
+    private static final int DISPLAY_QUANTITY_OFFSET = 120;
+    private static final int SHORT_SALE_OFFSET = 124;
 
     private final NativeMemory memory;
 
@@ -46,6 +52,25 @@ public final class OrderExtensions {
 
     public static int getAttributesLength(long order) {
         return UnsafeApi.getInt(Order.getExtension(order) + ATTRIBUTES_LENGTH_OFFSET);
+    }
+
+    /** Returns {@link Attributes#ABSENT} for an order that is displayed whole. */
+    public static int getDisplayQuantity(long order) {
+        return Order.hasExtension(order)
+                ? UnsafeApi.getInt(Order.getExtension(order) + DISPLAY_QUANTITY_OFFSET)
+                : Attributes.ABSENT;
+    }
+
+    public static boolean isShortSale(long order) {
+        return Order.hasExtension(order) && UnsafeApi.getByte(Order.getExtension(order) + SHORT_SALE_OFFSET) != 0;
+    }
+
+    public static int getSliceHandle(long order) {
+        return UnsafeApi.getInt(Order.getExtension(order) + SLICE_OFFSET);
+    }
+
+    public static void setSliceHandle(long order, int handle) {
+        UnsafeApi.putInt(Order.getExtension(order) + SLICE_OFFSET, handle);
     }
 
     public int getCount() {
@@ -72,6 +97,9 @@ public final class OrderExtensions {
                 null,
                 extension + ATTRIBUTES_OFFSET,
                 attributes.getLength());
+        UnsafeApi.putInt(extension + SLICE_OFFSET, RecordPool.NULL);
+        UnsafeApi.putInt(extension + DISPLAY_QUANTITY_OFFSET, attributes.getDisplayQuantity());
+        UnsafeApi.putByte(extension + SHORT_SALE_OFFSET, (byte) (attributes.getShortSale() == ShortSale.SHORT ? 1 : 0));
         Order.setExtension(order, extension);
         count++;
     }

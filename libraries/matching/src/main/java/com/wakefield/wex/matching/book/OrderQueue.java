@@ -5,9 +5,8 @@ import com.wakefield.wex.protocol.codec.TimeInForce;
 import java.util.List;
 
 /**
- * The kinds of resting orders. A symbol has a {@link Book} record for each, with its own sides and levels, so
- * continuous trading and the feeds never meet an order that is not displayed. Market orders rest at price 0. Snapshots
- * store the index.
+ * The kinds of resting orders. A symbol has a {@link Book} record for each, with its own sides and levels, so the feeds
+ * never meet an order that is not displayed. Market orders rest at price 0. Snapshots store the index.
  */
 public enum OrderQueue {
     DISPLAYED,
@@ -15,7 +14,11 @@ public enum OrderQueue {
     OPEN_LIMIT,
     OPEN_MARKET,
     CLOSE_LIMIT,
-    CLOSE_MARKET;
+    CLOSE_MARKET,
+    HIDDEN,
+
+    /** Each also has a slice among the displayed orders. A level's quantity omits those slices. */
+    RESERVE;
 
     public static final List<OrderQueue> VALUES = List.of(values());
 
@@ -41,7 +44,13 @@ public enum OrderQueue {
             case DISPLAYED, DAY_MARKET -> DISPLAYED;
             case OPEN_LIMIT, OPEN_MARKET -> OPEN_LIMIT;
             case CLOSE_LIMIT, CLOSE_MARKET -> CLOSE_LIMIT;
+            case HIDDEN, RESERVE -> this;
         };
+    }
+
+    /** Returns whether its orders trade continuously. */
+    public boolean isDayLimit() {
+        return this == DISPLAYED || this == HIDDEN || this == RESERVE;
     }
 
     public boolean isValidPrice(int price) {

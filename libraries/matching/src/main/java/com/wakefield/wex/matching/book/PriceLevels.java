@@ -64,16 +64,6 @@ public final class PriceLevels {
                 : trie.getLowestLevel(BookSide.getRootSlot(side));
     }
 
-    /** Returns the handle of the order after {@code order} in priority, or {@code NULL} past {@code limitKey}. */
-    public int findNextOrder(long side, long order, int limitKey) {
-        int handle = OrderList.getNext(order, Order.LEVEL_LINKS_OFFSET);
-        if (handle != NULL) {
-            return handle;
-        }
-        int key = findNextKey(side, BookSide.toKey(side, Order.getPrice(order)));
-        return key <= limitKey ? OrderList.getFirst(getLevel(side, key)) : NULL;
-    }
-
     /** Queues an order behind the others at {@code price}. */
     public void addOrder(long side, int handle, long order, int price) {
         int key = BookSide.toKey(side, price);
@@ -104,6 +94,11 @@ public final class PriceLevels {
         if (openQuantity == 0) {
             removeOrder(side, key, level, order);
         }
+    }
+
+    /** Changes only the total of the level that {@code order} is in. */
+    public void addLevelQuantity(long side, long order, int delta) {
+        Level.addQuantity(getLevel(side, BookSide.toKey(side, Order.getPrice(order))), delta);
     }
 
     public int forEachLevel(long side, int maxLevelCount, OrderBook.LevelVisitor visitor) {

@@ -135,10 +135,13 @@ final class OrdersSection implements SnapshotSection {
         Order.setFilledQuantity(order, input.readInt());
         Order.setPrice(order, UNQUEUED_PRICE);
         if (formatVersion >= QUEUES_FORMAT_VERSION) {
-            state.assignQueue(order, decodeQueue(flags));
+            state.assignQueue(order, OrderQueue.VALUES.get(Order.getQueueIndex(flags)));
         }
         if (formatVersion >= ATTRIBUTES_FORMAT_VERSION && (flags & ATTRIBUTES_FLAG) != 0) {
             readAttributes(input, order);
+        }
+        if (Order.getQueue(order) == OrderQueue.RESERVE && OrderExtensions.getDisplayQuantity(order) <= 0) {
+            throw new IOException("snapshot has no display quantity for reserve order " + firstOrderId);
         }
         state.orderIndex.reserveCapacity(state.orderIndex.getOrderCount() + 1);
         state.registerOrder(session, state.orderIndex.getBucket(order), handle, order);
@@ -168,16 +171,12 @@ final class OrdersSection implements SnapshotSection {
                 output.writeShort(Order.getSession(order));
                 output.writeLong(Order.getFirstOrderId(order));
                 output.writeInt(Order.getPrice(order));
+                if (Order.isSlice(order)) {
+                    output.writeLong(Order.getExchangeOrderId(order));
+                    output.writeInt(Order.getOpenQuantity(order));
+                }
             });
         }
-    }
-
-    private static OrderQueue decodeQueue(int flags) throws IOException {
-        int index = Order.getQueueIndex(flags);
-        if (index >= OrderQueue.VALUES.size()) {
-            throw new IOException("snapshot has an order with unknown queue index " + index);
-        }
-        return OrderQueue.VALUES.get(index);
     }
 
     private void readQueues(DataInput input) throws IOException {
@@ -190,7 +189,17 @@ final class OrdersSection implements SnapshotSection {
                 throw new IOException(
                         "snapshot queues unknown or repeated order " + firstOrderId + " of session " + session);
             }
-            state.levels.addOrder(state.getBookSide(order), handle, order, readPrice(input, Order.getQueue(order)));
+            int price = readPrice(input, Order.getQueue(order));
+            boolean isReserve = Order.getQueue(order) == OrderQueue.RESERVE;
+            if (isReserve && OrderExtensions.getSliceHandle(order) == NULL) {
+                // The displayed queue, and so the slice, comes first.
+                state.reserves.addSlice(handle, order, price, input.readLong(), input.readInt());
+                continue;
+            }
+            state.levels.addOrder(state.getBookSide(order), handle, order, price);
+            if (isReserve) {
+                state.reserves.excludeSlice(order);
+            }
             queuedCount++;
         }
         if (queuedCount != state.orderIndex.getOrderCount()) {

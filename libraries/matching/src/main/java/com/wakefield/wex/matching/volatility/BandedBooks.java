@@ -51,10 +51,14 @@ public final class BandedBooks {
         if (book.getUpperBand() == 0) {
             return NULL;
         }
-        int handle = findOrderThrough(Book.getSide(book.getAddress(), Request.BUY), book.getUpperBand());
-        return handle != NULL
-                ? handle
-                : findOrderThrough(Book.getSide(book.getAddress(), Request.SELL), book.getLowerBand());
+        int handle = findOrderThrough(book, Request.BUY, book.getUpperBand());
+        return handle != NULL ? handle : findOrderThrough(book, Request.SELL, book.getLowerBand());
+    }
+
+    /** Displayed orders come before hidden ones. */
+    private int findOrderThrough(OrderBook book, short side, int band) {
+        int handle = findOrderThrough(Book.getSide(book.getAddress(), side), band);
+        return handle != NULL ? handle : findOrderThrough(book.getHiddenSide(side), band);
     }
 
     private int findOrderThrough(long side, int band) {

@@ -18,6 +18,12 @@ public enum Attribute {
     /** The member's own text. */
     TAG(4, 36, ""),
 
+    /** How many shares of a day limit order are displayed at a time, in decimal. 0 hides the order. */
+    DISPLAY_QUANTITY(5, 9, Attribute.DIGITS),
+
+    /** The fewest shares that an IOC order may trade, in decimal. */
+    MIN_QUANTITY(6, 9, Attribute.DIGITS),
+
     /** In a fill, the member of the other order. */
     CONTRA_MEMBER(128, 32, "");
 
@@ -27,6 +33,7 @@ public enum Attribute {
     /** Only the exchange sets this and higher types, so they can be appended to an order's attributes. */
     static final int FIRST_EXCHANGE_TYPE = 128;
 
+    private static final String DIGITS = "0123456789";
     private static final @Nullable Attribute[] BY_TYPE = new Attribute[1 << Byte.SIZE];
 
     static {
@@ -99,6 +106,9 @@ public enum Attribute {
     }
 
     String describeValidValues() {
+        if (validCharacters.equals(DIGITS)) {
+            return "1 to " + maxLength + " digits";
+        }
         return validCharacters.isEmpty()
                 ? "1 to " + maxLength + " printable ASCII characters"
                 : "one of the characters " + validCharacters;

@@ -21,8 +21,8 @@ import org.agrona.sbe.MessageEncoderFlyweight;
 public sealed class Attributes permits AttributeDecoder {
     public static final Attributes NONE = new Attributes(new byte[0]);
 
-    /** Leaves room for a displayed and a minimum quantity, and fits the matcher's record of an order's extension. */
-    public static final int MAX_ORDER_LENGTH = 96;
+    /** The longest values of all attributes that a member may set. */
+    public static final int MAX_ORDER_LENGTH = 100;
 
     /** 128 reports with this many bytes of attributes still fit one record of the output log. */
     public static final int MAX_REPORT_LENGTH = 136;
@@ -65,6 +65,15 @@ public sealed class Attributes permits AttributeDecoder {
         return with(Attribute.TAG, tag);
     }
 
+    /** At least 100 makes a day limit order a reserve order, and 0 a hidden one. */
+    public final Attributes withDisplayQuantity(int quantity) {
+        return with(Attribute.DISPLAY_QUANTITY, Integer.toString(quantity));
+    }
+
+    public final Attributes withMinQuantity(int quantity) {
+        return with(Attribute.MIN_QUANTITY, Integer.toString(quantity));
+    }
+
     /**
      * Returns a copy in which {@code attribute} has {@code value}, or is absent if that is empty.
      *
@@ -102,6 +111,16 @@ public sealed class Attributes permits AttributeDecoder {
 
     public final String getTag() {
         return getValue(Attribute.TAG);
+    }
+
+    /** Returns {@link #ABSENT} for an order that is displayed whole. */
+    public final int getDisplayQuantity() {
+        return getNumber(Attribute.DISPLAY_QUANTITY);
+    }
+
+    /** Returns {@link #ABSENT} if there is none. */
+    public final int getMinQuantity() {
+        return getNumber(Attribute.MIN_QUANTITY);
     }
 
     public final String getContraMember() {
@@ -251,6 +270,13 @@ public sealed class Attributes permits AttributeDecoder {
             position = getNextPosition(position);
         }
         return position;
+    }
+
+    private int getNumber(Attribute attribute) {
+        int valueOffset = findValueOffset(attribute);
+        return valueOffset == ABSENT || !attribute.isValid(buffer, valueOffset, getValueLength(valueOffset))
+                ? ABSENT
+                : buffer.parseNaturalIntAscii(valueOffset, getValueLength(valueOffset));
     }
 
     private char getCode(Attribute attribute) {

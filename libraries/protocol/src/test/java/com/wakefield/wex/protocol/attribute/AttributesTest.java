@@ -76,8 +76,9 @@ class AttributesTest {
     void shouldHaveRoomForTheLongestValues() {
         Attributes longest = Attributes.NONE;
         for (Attribute attribute : Attribute.values()) {
+            String character = attribute.isValid("9") ? "9" : "A";
             longest = longest.with(
-                    attribute, attribute == Attribute.SHORT_SALE ? "S" : "A".repeat(attribute.getMaxLength()));
+                    attribute, attribute == Attribute.SHORT_SALE ? "S" : character.repeat(attribute.getMaxLength()));
         }
 
         assertThat(decode(longest.toByteArray()).retainOrderAttributes().getLength())

@@ -9,7 +9,7 @@ import com.wakefield.wex.protocol.codec.Side;
 
 /** The FIX fields of an order's {@link Attributes}. A short sale is a value of Side, and has no field of its own. */
 public final class AttributeFields {
-    /** The attributes that have a field, in ascending order. */
+    /** The attributes that have a text field, in ascending order. */
     static final Attribute[] ORDER_ATTRIBUTES = {Attribute.CAPACITY, Attribute.ACCOUNT, Attribute.TAG};
 
     private AttributeFields() {}
@@ -20,6 +20,8 @@ public final class AttributeFields {
             case CAPACITY -> FIX44Tags.OrderCapacity;
             case ACCOUNT -> FIX44Tags.Account;
             case TAG -> FIX44Tags.SecondaryClOrdID;
+            case DISPLAY_QUANTITY -> FIX44Tags.MaxFloor;
+            case MIN_QUANTITY -> FIX44Tags.MinQty;
             case CONTRA_MEMBER -> FIX44Tags.ContraBroker;
         };
     }
@@ -45,6 +47,8 @@ public final class AttributeFields {
         for (Attribute attribute : ORDER_ATTRIBUTES) {
             addField(writer, attributes, attribute);
         }
+        addField(writer, attributes, Attribute.MIN_QUANTITY);
+        addField(writer, attributes, Attribute.DISPLAY_QUANTITY);
         if (includesContraMember && attributes.findValueOffset(Attribute.CONTRA_MEMBER) != Attributes.ABSENT) {
             writer.addInteger(FIX44Tags.NoContraBrokers, 1);
             addField(writer, attributes, Attribute.CONTRA_MEMBER);

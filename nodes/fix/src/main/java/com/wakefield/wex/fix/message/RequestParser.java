@@ -8,6 +8,7 @@ import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.attribute.Attribute;
@@ -51,6 +52,7 @@ public final class RequestParser {
     private final RequestEncoder request = input.request();
     private final byte[] identifier = new byte[FixRequestInputEncoder.clOrdIdLength()];
     private final StringBuilder symbolText = new StringBuilder();
+    private final StringBuilder quantityText = new StringBuilder();
     private final int tradingDay;
     private final LongPredicate isListed;
 
@@ -203,7 +205,37 @@ public final class RequestParser {
                 refuse(Reason.INVALID_ATTRIBUTE, tag);
             }
         }
-        Frame.encode(input, frame, 0, offset - input.limit());
+        Frame.encode(input, frame, 0, encodeQuantities(fields, action, offset) - input.limit());
+    }
+
+    /** Returns the offset after the attributes. A value that holds for a new order anyway gives it no attribute. */
+    private int encodeQuantities(Fields fields, Action action, int startOffset) {
+        int offset = startOffset;
+        if (fields.hasField(FIX44Tags.MaxFloor)) {
+            int displayQuantity = fields.getDecimal(FIX44Tags.MaxFloor, 0);
+            boolean isWhole = displayQuantity >= parsed.request().quantity();
+            if (displayQuantity < 0
+                    || (!isWhole && displayQuantity > 0 && displayQuantity < MarketRules.MIN_DISPLAY_QUANTITY)) {
+                refuseAsUnsupported(FIX44Tags.MaxFloor);
+            } else if (!isWhole || action == Action.REPLACE) {
+                offset += encodeQuantity(Attribute.DISPLAY_QUANTITY, displayQuantity, offset);
+            }
+        }
+        if (fields.hasField(FIX44Tags.MinQty)) {
+            int minQuantity = fields.getDecimal(FIX44Tags.MinQty, 0);
+            boolean isIoc = action == Action.ENTER && parsed.request().timeInForce() == TimeInForce.IOC;
+            if (minQuantity < 0 || minQuantity > (isIoc ? MarketRules.MAX_QUANTITY : 1)) {
+                refuseAsUnsupported(FIX44Tags.MinQty);
+            } else if (minQuantity > 1) {
+                offset += encodeQuantity(Attribute.MIN_QUANTITY, minQuantity, offset);
+            }
+        }
+        return offset;
+    }
+
+    private int encodeQuantity(Attribute attribute, int quantity, int offset) {
+        quantityText.setLength(0);
+        return attribute.encode(quantityText.append(Math.min(quantity, MarketRules.MAX_QUANTITY)), frame, offset);
     }
 
     private void parseTimeInForce(Fields fields) {
@@ -275,8 +307,6 @@ public final class RequestParser {
 
     /** Refuses the fields that are supported only with a value that holds for the order anyway. */
     private void checkRedundantTerms(Fields fields, int quantity) {
-        checkRange(fields, FIX44Tags.MinQty, 0, 1);
-        checkRange(fields, FIX44Tags.MaxFloor, quantity, Integer.MAX_VALUE);
         checkRange(fields, FIX44Tags.MaxShow, quantity, Integer.MAX_VALUE);
         checkRange(fields, FIX44Tags.TradeDate, tradingDay, tradingDay);
     }

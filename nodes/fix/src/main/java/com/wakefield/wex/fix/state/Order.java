@@ -116,7 +116,14 @@ final class Order {
 
     /** Returns an attribute that a replace cannot change, but that has another value in {@code stated}. */
     @Nullable
-    Attribute findChangedAttribute(Attributes stated) {
+    Attribute findChangedAttribute(Attributes stated, int statedQuantity) {
+        int displayQuantity = getAttributes().getDisplayQuantity();
+        int statedDisplayQuantity = stated.getDisplayQuantity();
+        if (statedDisplayQuantity != Attributes.ABSENT
+                && statedDisplayQuantity != displayQuantity
+                && (displayQuantity != Attributes.ABSENT || statedDisplayQuantity < statedQuantity)) {
+            return Attribute.DISPLAY_QUANTITY;
+        }
         boolean isKnown = (decoder.buffer().getByte(decoder.offset() + FLAGS_OFFSET) & HAS_KNOWN_ATTRIBUTES) != 0;
         for (Attribute attribute : UNCHANGEABLE_ATTRIBUTES) {
             if (stated.findValueOffset(attribute) != Attributes.ABSENT

@@ -566,7 +566,8 @@ final class RequestProcessor {
         if (replace.timeInForce() != (order.hasKnownTerms() ? order.read().timeInForce() : TimeInForceValues.Day)) {
             return FIX44Tags.TimeInForce;
         }
-        Attribute changedAttribute = order.findChangedAttribute(attributes);
+        Attribute changedAttribute =
+                order.findChangedAttribute(attributes, replace.request().quantity());
         if (changedAttribute != null) {
             return AttributeFields.getTag(changedAttribute);
         }

@@ -28,6 +28,11 @@ class ItchBookListener implements BookListener {
     }
 
     @Override
+    public void onHiddenOrderExecuted(int listingIndex, int price, int quantity, long matchId) {
+        encoder.writeHiddenTrade(listingIndex, price, quantity, matchId);
+    }
+
+    @Override
     public void onOrderExecutedInAuction(
             int listingIndex, long exchangeOrderId, int price, int quantity, long matchId) {
         encoder.writeAuctionExecution(listingIndex, exchangeOrderId, price, quantity, matchId);

@@ -28,6 +28,7 @@ final class ItchEncoder {
     private static final int CROSS_TRADE_LENGTH = 40;
     private static final int BROKEN_TRADE_LENGTH = 19;
     private static final int BANDS_LENGTH = 35;
+    private static final int TRADE_LENGTH = 44;
     private static final int IMBALANCE_LENGTH = 50;
     private static final int REASON_LENGTH = 4;
     private static final int CANCEL_LENGTH = 23;
@@ -123,6 +124,15 @@ final class ItchEncoder {
                 .putLong(exchangeOrderId)
                 .putInt(quantity)
                 .putLong(matchId);
+    }
+
+    /** As on Nasdaq's feed, the order reference is 0 and the side is always buy. */
+    void writeHiddenTrade(int listingIndex, int price, int quantity, long matchId) {
+        ByteBuffer message = startMessage('P', TRADE_LENGTH, getLocate(listingIndex))
+                .putLong(0)
+                .put((byte) 'B')
+                .putInt(quantity);
+        putSymbol(message, listingIndex).putInt(price).putLong(matchId);
     }
 
     /** The execution is not printable, because the cross trade has the auction's whole volume. */

@@ -18,20 +18,32 @@ import java.util.stream.Stream;
 
 /** The outcome of one auction, computed by trying every candidate price. It changes no order. */
 final class ReferenceAuction {
-    private static final Comparator<ReferenceOrder> PRIORITY = Comparator.comparing(
-                    (ReferenceOrder order) -> order.price != 0)
-            .thenComparingInt(order -> order.side == Side.BUY ? -order.price : order.price)
-            .thenComparingLong(order -> order.exchangeOrderId);
+    private static final Comparator<Interest> PRIORITY = Comparator.comparing(
+                    (Interest interest) -> interest.order.price != 0)
+            .thenComparingInt(
+                    interest -> interest.order.side == Side.BUY ? -interest.order.price : interest.order.price)
+            .thenComparing(Interest::kind)
+            .thenComparingLong(Interest::time);
 
-    private final List<ReferenceOrder> buys;
-    private final List<ReferenceOrder> sells;
-    private final Map<ReferenceOrder, Integer> filledQuantities = new HashMap<>();
+    private final List<Interest> buys;
+    private final List<Interest> sells;
+    private final Map<Interest, Integer> filledQuantities = new HashMap<>();
     private final List<Trade> trades = new ArrayList<>();
     private final Candidate result;
     private final int reference;
     private final long collarWidth;
 
-    record Trade(ReferenceOrder buy, ReferenceOrder sell, int quantity) {}
+    /** In priority order. */
+    enum Kind {
+        DISPLAYED,
+        RESERVE,
+        HIDDEN
+    }
+
+    /** The shares of one order that rank together. */
+    record Interest(ReferenceOrder order, Kind kind, long time, int quantity) {}
+
+    record Trade(Interest buy, Interest sell, int quantity) {}
 
     /** A price, with the shares bid at or above it and those offered at or below it. */
     record Candidate(int price, long bidQuantity, long offeredQuantity) {
@@ -70,10 +82,13 @@ final class ReferenceAuction {
         return trades;
     }
 
-    /** Returns the orders that are not displayed and keep open shares: buys and then sells, in priority order. */
+    /**
+     * Returns the orders that wait only for an auction and keep open shares: buys and then sells, in priority order.
+     */
     List<ReferenceOrder> listUnfilledWaitingOrders() {
         return Stream.concat(buys.stream(), sells.stream())
-                .filter(order -> !order.isDisplayed() && getUnfilledQuantity(order) > 0)
+                .filter(interest -> !interest.order.isDayLimit() && getUnfilledQuantity(interest) > 0)
+                .map(Interest::order)
                 .toList();
     }
 
@@ -84,11 +99,11 @@ final class ReferenceAuction {
         return countReadLevels(buys, reference + collarWidth + 1) + countReadLevels(sells, reference - collarWidth - 1);
     }
 
-    private long countReadLevels(List<ReferenceOrder> orders, long outerPrice) {
+    private long countReadLevels(List<Interest> interests, long outerPrice) {
         int testedPrice = trades.isEmpty() ? reference : (int) Math.max(0, Math.min(Integer.MAX_VALUE, outerPrice));
-        return orders.stream().collect(Collectors.groupingBy(order -> order.price)).values().stream()
-                .filter(level -> level.get(0).acceptsPrice(testedPrice)
-                        || level.stream().allMatch(order -> getUnfilledQuantity(order) == 0))
+        return interests.stream().collect(Collectors.groupingBy(interest -> interest.order.price)).values().stream()
+                .filter(level -> level.get(0).order.acceptsPrice(testedPrice)
+                        || level.stream().allMatch(interest -> getUnfilledQuantity(interest) == 0))
                 .count();
     }
 
@@ -129,10 +144,10 @@ final class ReferenceAuction {
         return new Candidate(price, sumQuantitiesAt(buys, price), sumQuantitiesAt(sells, price));
     }
 
-    private static long sumQuantitiesAt(List<ReferenceOrder> orders, int price) {
+    private static long sumQuantitiesAt(List<Interest> interests, int price) {
         long quantity = 0;
-        for (ReferenceOrder order : orders) {
-            quantity += order.acceptsPrice(price) ? order.openQuantity : 0;
+        for (Interest interest : interests) {
+            quantity += interest.order.acceptsPrice(price) ? interest.quantity : 0;
         }
         return quantity;
     }
@@ -141,8 +156,8 @@ final class ReferenceAuction {
         int buyIndex = 0;
         int sellIndex = 0;
         for (long unpairedQuantity = result.getTradedQuantity(); unpairedQuantity > 0; ) {
-            ReferenceOrder buy = buys.get(buyIndex);
-            ReferenceOrder sell = sells.get(sellIndex);
+            Interest buy = buys.get(buyIndex);
+            Interest sell = sells.get(sellIndex);
             int quantity = Math.min(getUnfilledQuantity(buy), getUnfilledQuantity(sell));
             trades.add(new Trade(buy, sell, quantity));
             filledQuantities.merge(buy, quantity, Integer::sum);
@@ -153,21 +168,33 @@ final class ReferenceAuction {
         }
     }
 
-    private int getUnfilledQuantity(ReferenceOrder order) {
-        return order.openQuantity - filledQuantities.getOrDefault(order, 0);
+    private int getUnfilledQuantity(Interest interest) {
+        return interest.quantity - filledQuantities.getOrDefault(interest, 0);
     }
 
-    private OptionalInt findBestRemainingPrice(List<ReferenceOrder> orders) {
-        return orders.stream()
-                .filter(order -> order.isDisplayed() && getUnfilledQuantity(order) > 0)
-                .mapToInt(order -> order.price)
+    private OptionalInt findBestRemainingPrice(List<Interest> interests) {
+        return interests.stream()
+                .filter(interest -> interest.order.isDayLimit() && getUnfilledQuantity(interest) > 0)
+                .mapToInt(interest -> interest.order.price)
                 .findFirst();
     }
 
-    private static List<ReferenceOrder> sortByPriority(Collection<ReferenceOrder> orders, Side side) {
+    private static List<Interest> sortByPriority(Collection<ReferenceOrder> orders, Side side) {
         return orders.stream()
                 .filter(order -> order.side == side)
+                .flatMap(ReferenceAuction::splitOrder)
+                .filter(interest -> interest.quantity > 0)
                 .sorted(PRIORITY)
                 .toList();
+    }
+
+    private static Stream<Interest> splitOrder(ReferenceOrder order) {
+        if (!order.isReserve()) {
+            Kind kind = order.isHidden() ? Kind.HIDDEN : Kind.DISPLAYED;
+            return Stream.of(new Interest(order, kind, order.exchangeOrderId, order.openQuantity));
+        }
+        return Stream.of(
+                new Interest(order, Kind.DISPLAYED, order.queuedId, order.queuedQuantity),
+                new Interest(order, Kind.RESERVE, order.exchangeOrderId, order.openQuantity - order.queuedQuantity));
     }
 }

@@ -1,6 +1,7 @@
 package com.wakefield.wex.checker.reference;
 
 import com.wakefield.wex.checker.history.BookDigest;
+import com.wakefield.wex.checker.reference.ReferenceSide.Position;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Prices;
@@ -20,7 +21,6 @@ import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -28,11 +28,11 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
 
 /** One symbol's book, written for clarity. Its actions take requests that have passed validation. */
 public final class ReferenceBook {
@@ -44,8 +44,8 @@ public final class ReferenceBook {
 
     private final long symbol;
     private final Reporter reporter;
-    private final NavigableMap<Integer, ReferenceLevel> bids = new TreeMap<>(Comparator.reverseOrder());
-    private final NavigableMap<Integer, ReferenceLevel> offers = new TreeMap<>();
+    private final ReferenceSide bids = new ReferenceSide(Side.BUY);
+    private final ReferenceSide offers = new ReferenceSide(Side.SELL);
     private final Int2ObjectHashMap<NavigableMap<Long, ReferenceOrder>> ordersBySession = new Int2ObjectHashMap<>();
     private final Map<LatestId, ReferenceOrder> replacedOrders = new HashMap<>();
     private MarketStatus status;
@@ -85,7 +85,7 @@ public final class ReferenceBook {
     }
 
     Stream<ReferenceOrder> listBestOrders(Side side) {
-        return Stream.ofNullable(getFirstOrder(getLevelsByPrice(side).firstEntry()));
+        return getSide(side).listBestOrders();
     }
 
     /** Counts an event that has no report. */
@@ -173,6 +173,20 @@ public final class ReferenceBook {
         enterOrder(new ReferenceOrder(session, orderId, side, price, quantity, flags), timeInForce);
     }
 
+    /** Like the other overload, for an order that has attributes and no flags. */
+    public void enterOrder(
+            int session,
+            long orderId,
+            Side side,
+            int quantity,
+            int price,
+            TimeInForce timeInForce,
+            Attributes attributes) {
+        ReferenceOrder order = new ReferenceOrder(session, orderId, side, price, quantity, OrderFlags.NONE);
+        order.attributes = attributes;
+        enterOrder(order, timeInForce);
+    }
+
     void enterOrder(ReferenceOrder order, TimeInForce timeInForce) {
         int price = order.price;
         order.exchangeOrderId = reporter.assignExchangeOrderId();
@@ -187,11 +201,15 @@ public final class ReferenceBook {
         }
         IntPredicate acceptsPrice = getAcceptedPrices(order);
         Reason stopReason = getStopReason(order);
-        Reason cancelReason = timeInForce == TimeInForce.FOK ? findKillReason(order, acceptsPrice) : Reason.NONE;
+        int minQuantity = order.attributes.getMinQuantity();
+        Reason cancelReason = minQuantity > 0 ? findShortfallReason(order, minQuantity) : Reason.NONE;
+        if (timeInForce == TimeInForce.FOK) {
+            cancelReason = findKillReason(order, acceptsPrice);
+        }
         if (cancelReason == Reason.NONE) {
             matchOrder(order, acceptsPrice);
-            NavigableMap<Integer, ReferenceLevel> levels = getOppositeLevels(order);
-            boolean isStopped = !levels.isEmpty() && order.acceptsPrice(levels.firstKey());
+            ReferenceOrder next = getOppositeSide(order).findFirstOrder();
+            boolean isStopped = next != null && order.acceptsPrice(next.price);
             cancelReason = isStopped ? stopReason : Reason.UNFILLED_REMAINDER;
         }
         if (order.openQuantity == 0) {
@@ -278,8 +296,8 @@ public final class ReferenceBook {
 
     /** Returns whether the best opposite order is within the price, or for a market order the collar, of an order. */
     boolean isReachedBy(ReferenceOrder incoming) {
-        NavigableMap<Integer, ReferenceLevel> levels = getOppositeLevels(incoming);
-        return !levels.isEmpty() && getAcceptedPrices(incoming).test(levels.firstKey());
+        ReferenceOrder first = getOppositeSide(incoming).findFirstOrder();
+        return first != null && getAcceptedPrices(incoming).test(first.price);
     }
 
     /**
@@ -299,43 +317,41 @@ public final class ReferenceBook {
                         < quantity;
     }
 
-    SweepPlan planSweep(ReferenceOrder incoming, int sweepLimit) {
-        SweepPlan plan = new SweepPlan(incoming.openQuantity);
-        Iterator<ReferenceOrder> orders = iterateOrders(incoming);
-        boolean canceled = false;
-        while (!canceled && plan.missingQuantity > 0 && plan.coveredOrders.size() <= sweepLimit && orders.hasNext()) {
-            ReferenceOrder resting = orders.next();
-            if (MassCancel.findCovering(resting, this, reporter) != null) {
-                plan.coveredOrders.add(resting);
-            } else if (plan.otherOrders.size() >= sweepLimit) {
-                plan.stopsAtSweepLimit = true;
-                canceled = true;
-            } else {
-                plan.otherOrders.add(resting);
-                switch (findPrevention(resting, incoming)) {
-                    case NONE -> plan.addTrade(resting);
-                    case CANCEL_OLDEST -> {}
-                    default -> canceled = true;
-                }
-            }
-        }
+    SweepPlan planSweep(ReferenceOrder incoming, int quantity, int sweepLimit) {
+        SweepPlan plan = new SweepPlan(quantity);
+        Integer nextPrice = getOppositeSide(incoming)
+                .visitPositions(
+                        getAcceptedPrices(incoming)::test,
+                        (position, renewals) -> planPosition(plan, incoming, sweepLimit, position, renewals));
+        plan.stopsAtProtection = nextPrice != null && incoming.acceptsPrice(nextPrice);
         reporter.recordSweepDepth(plan.coveredOrders.size() + plan.otherOrders.size());
         return plan;
     }
 
-    /** Iterates lazily over the orders at the prices that {@code incoming} accepts, in priority order. */
-    private Iterator<ReferenceOrder> iterateOrders(ReferenceOrder incoming) {
-        NavigableMap<Integer, ReferenceLevel> levels = getOppositeLevels(incoming);
-        IntPredicate acceptsPrice = getAcceptedPrices(incoming);
-        return Stream.iterate(
-                        getFirstOrder(levels.firstEntry()),
-                        order -> order != null && acceptsPrice.test(order.price),
-                        order -> order.next != null ? order.next : getFirstOrder(levels.higherEntry(order.price)))
-                .iterator();
-    }
-
-    private static @Nullable ReferenceOrder getFirstOrder(Map.@Nullable Entry<Integer, ReferenceLevel> level) {
-        return level == null ? null : level.getValue().getFirstOrder();
+    /** Returns whether {@code incoming} goes on after {@code position}. */
+    private boolean planPosition(
+            SweepPlan plan, ReferenceOrder incoming, int sweepLimit, Position position, Queue<Position> renewals) {
+        ReferenceOrder resting = position.order();
+        if (MassCancel.findCovering(resting, this, reporter) != null) {
+            plan.coveredOrders.add(resting);
+            return plan.coveredOrders.size() <= sweepLimit;
+        }
+        if (plan.otherOrders.size() >= sweepLimit) {
+            plan.stopsAtSweepLimit = true;
+            return false;
+        }
+        plan.otherOrders.add(resting);
+        SelfTradePrevention prevention = findPrevention(resting, incoming);
+        if (prevention != SelfTradePrevention.NONE) {
+            plan.meetsOwnOrder = true;
+            return prevention == SelfTradePrevention.CANCEL_OLDEST;
+        }
+        plan.addTrade(resting, position.quantity());
+        int nextQuantity = resting.getSliceQuantity(position.reserveQuantity());
+        if (nextQuantity > 0) {
+            renewals.add(new Position(resting, nextQuantity, position.reserveQuantity() - nextQuantity));
+        }
+        return plan.missingQuantity > 0;
     }
 
     private IntPredicate getAcceptedPrices(ReferenceOrder incoming) {
@@ -354,6 +370,9 @@ public final class ReferenceBook {
 
     /** Returns why a fill-or-kill order cannot fill completely, or {@link Reason#NONE}. */
     private Reason findKillReason(ReferenceOrder incoming, IntPredicate acceptsPrice) {
+        if (getOppositeSide(incoming).hasHiddenShares()) {
+            return findShortfallReason(incoming, incoming.openQuantity);
+        }
         long quantity = 0;
         long orderCount = 0;
         int levelCount = 0;
@@ -366,7 +385,7 @@ public final class ReferenceBook {
             orderCount += level.getOrderCount();
             if (quantity >= incoming.openQuantity) {
                 return acceptsPrice.test(level.getPrice())
-                        ? findKillReason(planSweep(incoming, reporter.rules.maxSweepOrders()))
+                        ? findShortfallReason(incoming, incoming.openQuantity)
                         : getStopReason(incoming);
             }
             if (orderCount > reporter.rules.maxSweepOrders()) {
@@ -376,23 +395,32 @@ public final class ReferenceBook {
         return Reason.UNFILLED_REMAINDER;
     }
 
-    private static Reason findKillReason(SweepPlan plan) {
+    /** Returns why {@code incoming} cannot trade {@code quantity} shares at once, or {@link Reason#NONE}. */
+    private Reason findShortfallReason(ReferenceOrder incoming, int quantity) {
+        SweepPlan plan = planSweep(incoming, quantity, reporter.rules.maxSweepOrders());
+        if (plan.missingQuantity == 0) {
+            return Reason.NONE;
+        }
         if (plan.stopsAtSweepLimit) {
             return Reason.SWEEP_LIMIT;
         }
-        return plan.missingQuantity > 0 ? Reason.SELF_TRADE : Reason.NONE;
+        if (plan.meetsOwnOrder) {
+            return Reason.SELF_TRADE;
+        }
+        return plan.stopsAtProtection ? getStopReason(incoming) : Reason.UNFILLED_REMAINDER;
     }
 
     private void matchOrder(ReferenceOrder incoming, IntPredicate acceptsPrice) {
-        NavigableMap<Integer, ReferenceLevel> levels = getOppositeLevels(incoming);
-        int reachedCount = 0;
-        while (incoming.openQuantity > 0 && !levels.isEmpty() && acceptsPrice.test(levels.firstKey())) {
-            if (++reachedCount > reporter.rules.maxSweepOrders()) {
+        for (int reachedCount = 1; incoming.openQuantity > 0; reachedCount++) {
+            ReferenceOrder resting = getOppositeSide(incoming).findFirstOrder();
+            if (resting == null || !acceptsPrice.test(resting.price)) {
+                return;
+            }
+            if (reachedCount > reporter.rules.maxSweepOrders()) {
                 cancelIncomingOrder(incoming, Reason.SWEEP_LIMIT);
                 return;
             }
             reporter.recordSweepDepth(reachedCount);
-            ReferenceOrder resting = levels.firstEntry().getValue().getFirstOrder();
             switch (findPrevention(resting, incoming)) {
                 case CANCEL_NEWEST -> cancelIncomingOrder(incoming, Reason.SELF_TRADE);
                 case CANCEL_OLDEST -> cancelOrder(resting.session, resting.firstOrderId, 0, Reason.SELF_TRADE);
@@ -425,8 +453,8 @@ public final class ReferenceBook {
     }
 
     private void executeTrade(ReferenceOrder resting, ReferenceOrder incoming) {
-        int quantity = Math.min(resting.openQuantity, incoming.openQuantity);
-        reduceRestingOrder(resting, quantity);
+        int quantity = Math.min(resting.queuedQuantity, incoming.openQuantity);
+        reduceRestingOrder(resting, quantity, quantity);
         resting.filledQuantity += quantity;
         incoming.openQuantity -= quantity;
         incoming.filledQuantity += quantity;
@@ -447,14 +475,19 @@ public final class ReferenceBook {
 
     void executeAuctionTrade(ReferenceAuction.Trade trade, int price) {
         long matchId = recordTrade(price, trade.quantity());
-        for (ReferenceOrder order : List.of(trade.buy(), trade.sell())) {
-            reduceRestingOrder(order, trade.quantity());
+        for (ReferenceAuction.Interest interest : List.of(trade.buy(), trade.sell())) {
+            ReferenceOrder order = interest.order();
+            if (interest.kind() == ReferenceAuction.Kind.RESERVE) {
+                reduceRestingOrder(order, trade.quantity());
+            } else {
+                reduceRestingOrder(order, trade.quantity(), trade.quantity());
+            }
             order.filledQuantity += trade.quantity();
             beginEvent(ReportType.FILLED, order, trade.quantity())
                     .price(price)
                     .matchId(matchId)
                     .liquidity(Liquidity.AUCTION);
-            sendFill(order, order == trade.buy() ? trade.sell() : trade.buy());
+            sendFill(order, (order.side == Side.BUY ? trade.sell() : trade.buy()).order());
         }
     }
 
@@ -489,31 +522,30 @@ public final class ReferenceBook {
     }
 
     private void addRestingOrder(ReferenceOrder order) {
-        if (order.isDisplayed()) {
-            ReferenceLevel level = getLevelsByPrice(order.side).computeIfAbsent(order.price, ReferenceLevel::new);
-            level.appendOrder(order);
-            level.quantity += order.openQuantity;
+        if (order.isDayLimit()) {
+            getSide(order.side).addOrder(order, order.exchangeOrderId);
         }
         getOrders(order.session).put(order.firstOrderId, order);
-        reporter.countOpenOrders(order.session, 1);
+        reporter.countOpenOrders(order, 1);
     }
 
-    /** Takes {@code quantity} shares from a resting order, and removes the order if none remain. */
+    /** Takes {@code quantity} shares from a resting order, from any reserve first. */
     private void reduceRestingOrder(ReferenceOrder order, int quantity) {
+        reduceRestingOrder(order, quantity, Math.max(0, order.queuedQuantity - (order.openQuantity - quantity)));
+    }
+
+    /** Takes {@code quantity} shares, {@code queuedQuantity} of them from its position, which is then renewed. */
+    private void reduceRestingOrder(ReferenceOrder order, int quantity, int queuedQuantity) {
         order.openQuantity -= quantity;
         if (order.openQuantity == 0) {
             getOrders(order.session).remove(order.firstOrderId);
             replacedOrders.remove(new LatestId(order.session, order.orderId));
-            reporter.countOpenOrders(order.session, -1);
+            reporter.countOpenOrders(order, -1);
         }
-        if (order.isDisplayed()) {
-            ReferenceLevel level = Objects.requireNonNull(order.level);
-            level.quantity -= quantity;
-            if (order.openQuantity == 0) {
-                level.removeOrder(order);
-            }
-            if (level.getOrderCount() == 0) {
-                getLevelsByPrice(order.side).remove(order.price);
+        if (order.isDayLimit()) {
+            getSide(order.side).reducePosition(order, queuedQuantity);
+            if (order.queuedQuantity == 0 && order.openQuantity > 0) {
+                getSide(order.side).addOrder(order, reporter.assignExchangeOrderId());
             }
         }
     }
@@ -551,10 +583,18 @@ public final class ReferenceBook {
     }
 
     private NavigableMap<Integer, ReferenceLevel> getLevelsByPrice(Side side) {
+        return getSide(side).displayedLevels;
+    }
+
+    private ReferenceSide getSide(Side side) {
         return side == Side.BUY ? bids : offers;
     }
 
-    private NavigableMap<Integer, ReferenceLevel> getOppositeLevels(ReferenceOrder order) {
+    private ReferenceSide getOppositeSide(ReferenceOrder order) {
         return order.side == Side.BUY ? offers : bids;
+    }
+
+    private NavigableMap<Integer, ReferenceLevel> getOppositeLevels(ReferenceOrder order) {
+        return getOppositeSide(order).displayedLevels;
     }
 }

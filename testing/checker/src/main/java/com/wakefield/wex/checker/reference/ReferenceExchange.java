@@ -289,7 +289,7 @@ public final class ReferenceExchange implements InputHandler {
         if (!postOnly && maxNotional == 0 && (firstVersion || market.massCancels.isEmpty())) {
             return true;
         }
-        SweepPlan plan = book.planSweep(order, sweepLimit);
+        SweepPlan plan = book.planSweep(order, order.openQuantity, sweepLimit);
         long untradedQuantity = (long) plan.missingQuantity + input.request().quantity() - order.openQuantity;
         if (plan.coveredOrders.size() > sweepLimit) {
             refuseRequest(input, ReportType.BUSY, Reason.NONE);
@@ -311,9 +311,9 @@ public final class ReferenceExchange implements InputHandler {
     }
 
     private boolean isDeep(RequestDecoder request, ReferenceBook book, ReferenceOrder order) {
-        SweepPlan plan = book.planSweep(order, getFreeDepth());
+        SweepPlan plan = book.planSweep(order, order.openQuantity, getFreeDepth());
         long coveredQuantity = plan.coveredOrders.stream()
-                .mapToLong(covered -> covered.openQuantity)
+                .mapToLong(covered -> covered.isHidden() ? 0 : covered.queuedQuantity)
                 .sum();
         return plan.stopsAtSweepLimit
                 || plan.coveredOrders.size() > getFreeDepth()
@@ -376,9 +376,19 @@ public final class ReferenceExchange implements InputHandler {
             return Reason.INVALID_TIME_IN_FORCE;
         }
         Reason reason = validateQuantityAndPrice(request, request.orderType());
+        reason = reason == Reason.NONE ? validateQuantityAttributes(request) : reason;
         boolean mayRest = request.orderType() == OrderType.LIMIT && request.timeInForce() == TimeInForce.DAY;
 
         return reason == Reason.NONE && mayRest && !hasCapacity(session) ? Reason.OPEN_ORDER_LIMIT : reason;
+    }
+
+    private Reason validateQuantityAttributes(RequestDecoder request) {
+        int displayQuantity = attributes.getDisplayQuantity();
+        if ((displayQuantity >= 1 && displayQuantity < 100) || attributes.getMinQuantity() > request.quantity()) {
+            return Reason.INVALID_QUANTITY;
+        }
+        boolean isAllowed = attributes.getMinQuantity() < 1 || request.timeInForce() == TimeInForce.IOC;
+        return isAllowed ? Reason.NONE : Reason.INVALID_TIME_IN_FORCE;
     }
 
     private static Reason validateQuantityAndPrice(RequestDecoder request, OrderType orderType) {

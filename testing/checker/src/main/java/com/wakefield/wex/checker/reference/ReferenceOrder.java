@@ -19,6 +19,12 @@ final class ReferenceOrder {
     int filledQuantity;
     TimeInForce timeInForce = TimeInForce.DAY;
 
+    /** The shares at its position in the level, which are fewer than the open ones only in a reserve order. */
+    int queuedQuantity;
+
+    /** The exchange order ID of that position. */
+    long queuedId;
+
     // Set while the order rests.
     @Nullable
     ReferenceLevel level;
@@ -40,8 +46,21 @@ final class ReferenceOrder {
     }
 
     /** Returns whether the order is in a level while it rests. */
-    boolean isDisplayed() {
+    boolean isDayLimit() {
         return timeInForce == TimeInForce.DAY && price != 0;
+    }
+
+    boolean isHidden() {
+        return isDayLimit() && attributes.getDisplayQuantity() == 0;
+    }
+
+    boolean isReserve() {
+        return isDayLimit() && attributes.getDisplayQuantity() > 0;
+    }
+
+    /** Returns the shares that a new position in its level would have, if {@code quantity} were open. */
+    int getSliceQuantity(int quantity) {
+        return isReserve() ? Math.min(quantity, attributes.getDisplayQuantity()) : quantity;
     }
 
     /** Returns whether this order may trade at {@code tradePrice}. A market order has price 0. */

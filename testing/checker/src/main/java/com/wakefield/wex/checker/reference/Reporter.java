@@ -67,9 +67,10 @@ final class Reporter {
         sweepDepth = Math.max(sweepDepth, depth);
     }
 
-    void countOpenOrders(int session, int delta) {
-        getSession(session).openOrderCount += delta;
-        openOrderCount += delta;
+    /** A reserve order counts twice for the partition. */
+    void countOpenOrders(ReferenceOrder order, int delta) {
+        getSession(order.session).openOrderCount += delta;
+        openOrderCount += order.isReserve() ? 2 * delta : delta;
     }
 
     ReferenceSession getSession(int session) {

@@ -11,13 +11,17 @@ final class SweepPlan {
     long notional;
 
     boolean stopsAtSweepLimit;
+    boolean meetsOwnOrder;
+
+    /** Whether only a collar or a band keeps the order from a further resting one. */
+    boolean stopsAtProtection;
 
     SweepPlan(int quantity) {
         missingQuantity = quantity;
     }
 
-    void addTrade(ReferenceOrder resting) {
-        int quantity = Math.min(missingQuantity, resting.openQuantity);
+    void addTrade(ReferenceOrder resting, int restingQuantity) {
+        int quantity = Math.min(missingQuantity, restingQuantity);
         missingQuantity -= quantity;
         notional += (long) quantity * resting.price;
     }

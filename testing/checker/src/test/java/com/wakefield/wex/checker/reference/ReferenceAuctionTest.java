@@ -42,7 +42,7 @@ class ReferenceAuctionTest {
         ReferenceAuction auction = planAuction("B50@10.00 B50@10.10 B50@0 B50@10.00 S120@10.00 S60@0");
 
         assertThat(auction.getTrades())
-                .map(trade -> trade.buy().orderId + "x" + trade.sell().orderId + " " + trade.quantity())
+                .map(trade -> trade.buy().order().orderId + "x" + trade.sell().order().orderId + " " + trade.quantity())
                 .containsExactly("3x6 50", "2x6 10", "2x5 40", "1x5 50", "4x5 30");
     }
 

@@ -27,7 +27,13 @@ import org.jspecify.annotations.Nullable;
 /** Turns an ExecutionReport or an OrderCancelReject into the native report, with the generator's own IDs. */
 final class ReportParser {
     private static final Attribute[] ATTRIBUTES = {
-        Attribute.SHORT_SALE, Attribute.CAPACITY, Attribute.ACCOUNT, Attribute.TAG, Attribute.CONTRA_MEMBER
+        Attribute.SHORT_SALE,
+        Attribute.CAPACITY,
+        Attribute.ACCOUNT,
+        Attribute.TAG,
+        Attribute.DISPLAY_QUANTITY,
+        Attribute.MIN_QUANTITY,
+        Attribute.CONTRA_MEMBER
     };
 
     private final ReportEncoder encoder = new ReportEncoder();

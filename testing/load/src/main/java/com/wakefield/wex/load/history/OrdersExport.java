@@ -22,7 +22,7 @@ final class OrdersExport extends CsvExport {
         super(
                 outputDirectory.resolve(OrdersReader.FILE_NAME),
                 OrdersReader.COLUMNS,
-                hasAttributes ? AttributeColumns.getNames("") : List.of(),
+                hasAttributes ? AttributeColumns.getNames(AttributeColumns.ATTRIBUTES, "") : List.of(),
                 HistoryReader::isRequest);
     }
 
@@ -55,7 +55,7 @@ final class OrdersExport extends CsvExport {
         }
         csv.addOptionalEnum(action == Action.ENTER ? request.timeInForce() : null);
         if (hasAttributes) {
-            AttributeColumns.addCells(csv, attributes);
+            AttributeColumns.addCells(csv, AttributeColumns.ATTRIBUTES, attributes);
         }
         csv.endRow();
     }
