@@ -42,8 +42,17 @@ The full surge on a quiet host with e44026ca, whose loops all poll: 15 s, unchec
 Each gateway brings a thread of the generator. Five became the default, which was wrong. Once the replicas were faster (319f24c6), five gateways and five sending threads were 98% busy,
 with iterations of 2 to 3 ms at p99 and a p50 of 4.7 to 7.7 ms. The sessions need about 750,000 socket calls a second on each side, which is 5.5 cores without any slack. So the default is 8 again, and the budget of 20 cores is missed.
 
-Replicas that poll for 20 µs instead of 500 took 2.35 cores instead of 3.0 at half the surge, with a p50 of 2.1 against 2.7 ms (one run each, not alternated). Its cost at low rates, where each message would
-wake a replica, was not measured, so the default stays. `WEX_REPLICA_JAVA_OPTS=-Dwex.spin.us=20` selects it.
+## Polling
+
+Replicas that poll for 20 µs instead of 500 (`WEX_REPLICA_JAVA_OPTS=-Dwex.spin.us=20`), at half the surge, one run each:
+
+| Gateways | Three replicas' cores, 500 / 20 µs | p50, ms | p99, ms |
+|---|---|---|---|
+| 2 | 3.0 / 2.35 | 2.7 / 2.1 | 14.9 / 6.2 |
+| 3, on a later commit | 3.0 / 2.6 | 1.5 / 1.8 | 4.2 / 17.9 |
+
+With more gateways a replica is rarely idle for 20 µs, so the full surge would save about one core. The latencies contradict each other, and the default stays.
+A dedicated CPU for each journal writer was not measured in the full surge, where they still wait 0.6 cores' worth.
 
 ## JVM options
 
