@@ -13,9 +13,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Builds one frame of {@link PackedOrders} at a time, without allocation. */
 public final class OrderPacker {
     /** Integers are written as whole words, so the buffer is a word longer than the longest frame. */
-    private final UnsafeBuffer output = new UnsafeBuffer(new byte[LogRecord.MAX_PAYLOAD_LENGTH + Long.BYTES]);
+    private final byte[] outputBytes = new byte[LogRecord.MAX_PAYLOAD_LENGTH + Long.BYTES];
 
-    private final UnsafeBuffer order = new UnsafeBuffer();
+    private final UnsafeBuffer output = new UnsafeBuffer(outputBytes);
+    private final byte[] order = new byte[Requests.INPUT_FRAME_LENGTH];
     private final PackedOrdersInputEncoder encoder = new PackedOrdersInputEncoder();
     private final Frame frame = new Frame();
     private final AttributeDecoder attributes = new AttributeDecoder();
@@ -45,7 +46,7 @@ public final class OrderPacker {
         if (input.getType() != OrderInputDecoder.TEMPLATE_ID || input.getLength() < Requests.INPUT_FRAME_LENGTH) {
             return false;
         }
-        order.wrap(input.getBuffer(), input.getOffset(), Requests.INPUT_FRAME_LENGTH);
+        input.getBuffer().getBytes(input.getOffset(), order);
         if (!hasPackedForm()) {
             return false;
         }
@@ -113,7 +114,7 @@ public final class OrderPacker {
                 | getInt(PackedOrders.FIRST_LOGIN_NUMBER);
         // The packed form omits any field that the schema adds after expired.
         for (int offset = PackedOrders.EXPIRED + 1; offset < Requests.INPUT_FRAME_LENGTH; offset++) {
-            omittedBits |= order.getByte(offset);
+            omittedBits |= order[offset];
         }
         return omittedBits == 0;
     }
@@ -123,7 +124,7 @@ public final class OrderPacker {
         long action = getUnsignedByte(PackedOrders.ACTION);
         int session = getInt(PackedOrders.SESSION);
         int loginNumber = getInt(PackedOrders.LOGIN_NUMBER);
-        int queuedUs = order.getChar(PackedOrders.QUEUED_US, LITTLE_ENDIAN);
+        int queuedUs = ByteArrays.getChar(order, PackedOrders.QUEUED_US);
         long requestId = getLong(PackedOrders.REQUEST_ID);
         long latestId = getLong(PackedOrders.ORDER_ID) | getLong(PackedOrders.HIGHEST_SENT_ORDER_ID);
         long targetBaseId = latestId & PackedOrders.getTargetMask(action);
@@ -146,8 +147,8 @@ public final class OrderPacker {
         header |= writeInteger(6, getLong(PackedOrders.SYMBOL));
         header |= writeInteger(7, Integer.toUnsignedLong(getInt(PackedOrders.PRICE)));
         header |= writeInteger(8, Integer.toUnsignedLong(getInt(PackedOrders.QUANTITY)));
-        output.putInt(headerOffset, (int) header, LITTLE_ENDIAN);
-        output.putByte(headerOffset + Integer.BYTES, (byte) (header >>> Integer.SIZE));
+        ByteArrays.putInt(outputBytes, headerOffset, header);
+        ByteArrays.putByte(outputBytes, headerOffset + Integer.BYTES, header >>> Integer.SIZE);
 
         previousSession = session;
         previousLoginNumber = loginNumber;
@@ -160,21 +161,21 @@ public final class OrderPacker {
     private long writeInteger(int index, long value) {
         int byteCount = (Long.SIZE + 7 - Long.numberOfLeadingZeros(value)) / Byte.SIZE;
         int code = byteCount - (byteCount >>> PackedOrders.CODE_BITS);
-        output.putLong(length, value, LITTLE_ENDIAN);
+        ByteArrays.putLong(outputBytes, length, value);
         length += PackedOrders.getByteCount(code);
         return (long) code << (index * PackedOrders.CODE_BITS);
     }
 
     private long getUnsignedByte(int offset) {
-        return Byte.toUnsignedLong(order.getByte(offset));
+        return Byte.toUnsignedLong(order[offset]);
     }
 
     private int getInt(int offset) {
-        return order.getInt(offset, LITTLE_ENDIAN);
+        return ByteArrays.getInt(order, offset);
     }
 
     private long getLong(int offset) {
-        return order.getLong(offset, LITTLE_ENDIAN);
+        return ByteArrays.getLong(order, offset);
     }
 
     private static long encodeZigzag(long value) {
