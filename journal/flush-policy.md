@@ -26,13 +26,13 @@ No option matters. The kernel's profile is flat: no function has 6%, and enterin
 **A native transport does not pay.** NIO's locks and layers are 1.5% of the sending thread, and the selector's 2%. One thread that wrote, polled and read 75 socket pairs took a median of
 4.62 µs per pair with NIO, and 4.45 with Netty's epoll calls (seven alternated runs: 4.33-5.52 and 4.02-5.47). That does not justify native code in members' programs.
 
-So only the number of writes can fall. With Zipf sessions it falls with the logarithm of the interval: 579,000/s each way at 200 µs, 445,000 at 400 µs, and 286,000 at 1 ms.
+So only the number of writes can fall. With Zipf sessions it falls with the logarithm of the interval: 723,000/s each way in rounds of 150 µs, 479,000 at 500 µs, and 315,000 at 1.2 ms.
 
 ## Design
 
 | Question | Options | Choice |
 |---|---|---|
-| What waits | All connections, for the next round; each until an interval after its own last write | Each. By calculation that needs 12% fewer writes at the same interval, and a quiet session never waits |
+| What waits | All connections, for the next round; each until an interval after its own last write | Each, so that a quiet session never waits. [Below](#weighting-by-the-waiting-bytes) are the numbers |
 | The interval | A budget of writes per second; proportional to the write rate | Proportional. Since the rate falls only logarithmically, a budget 10% too low makes the interval a quarter longer |
 | A write's cost | Measured; a constant | A constant. A tunnel spends its part after the call, and a pause inside a call would lengthen every interval |
 | Slow networks and peers | A switch at one round trip; a term in the formula | The term: the interval grows with the connection's lowest recent round trip |
@@ -73,13 +73,42 @@ Syncs on the shared disk hid the edge's own latency, so a third run was unsynced
 |---|---|---|---|---|
 | None | 8.00 | 0.30 | 7.99 | 1,006,000 |
 | 0.7 ms | | | 5.91 | 692,000 |
-| **1.2 ms (chosen)** | 5.52 | 0.73 | 5.74 | 599,000 |
+| 1.2 ms | 5.52 | 0.73 | 5.74 | 599,000 |
 | 2 ms | 5.24 | 0.98 | 5.29 | 538,000 |
 | 2 ms, spinning | 8.00 | 0.79 | | |
 | 2 ms, sleeping 0.05 ms | 5.16 | 0.90 | | |
 
 So the policy buys 2.5 of 8 cores with 0.4 ms on an otherwise idle path. Most of that gain is the sleep, which the interval only makes possible; 2 ms saves another 5% for 0.25 ms.
-The unsynced run also had more busy replies with longer intervals (0.1, 0.8 and 4.3%), with the credit controller of that time.
+The unsynced run also had more busy replies with longer intervals (0.1, 0.8 and 4.3%), but its repetition had the most without any interval (15%).
+The credit controller of that time refused in bursts, whatever the policy.
+
+Capping the spin of every loop at 50, 15 or 0 µs left p50 at 1.42 to 1.47 ms, synced, and took the replicas from 3.6 to 3.5, 3.3 and 3.2 cores. At the peak, spinning buys nothing.
+
+## Weighting by the waiting bytes
+
+The first version had one interval for all sessions, on the strength of a wrong formula: `r / (1 + rT)` is the write rate if each *first message* waits for `T`. A Monte Carlo model of the
+600 Zipf sessions showed that the three simple policies lie on nearly one curve, and that a fourth is far better at the median. Delays are for one direction, in µs.
+
+| Policy | Writes/s | Mean | p50 | p99 |
+|---|---|---|---|---|
+| Rounds of 300 µs | 580,000 | 150 | 149 | 297 |
+| The first message waits 300 µs | 500,000 | 200 | 224 | 300 |
+| 300 µs after the last write | 639,000 | 116 | 106 | 296 |
+| 800 µs after the last write | 430,000 | 356 | 350 | 791 |
+| When the waits sum to 800 µs | 435,000 | 232 | 130 | 800 |
+| **1 ms after the last write, or 3 ms divided by the waiting messages if that is less** | 445,000 | 221 | 124 | 952 |
+
+Twenty sessions send half of the messages, so writing them often costs few writes and decides the median. The last policy needs only the buffer's length. On the cluster, unsynced, four times 2 s each:
+
+| Interval at full load | Small batch | Cores of both | Writes/s of both | p50, ms | p99, ms |
+|---|---|---|---|---|---|
+| 1.2 ms | Not weighted | 6.04 | 633,000 | 0.92 | 1.8 |
+| 2.4 ms | 300 bytes | 5.64 | 549,000 | 0.88 | 3.0 |
+| 2.4 ms | 600 bytes | 5.36 | 537,000 | 0.81 | 2.1 |
+| **3.6 ms** | **300 bytes** | 5.17 | 488,000 | 0.81 | 2.0 |
+| 3.6 ms | 150 bytes | 5.44 | 520,000 | 0.81 | 2.2 |
+
+The round trip's term is not weighted, since a slow network needs few packets from a fast session too. A prioritized link's batch counts as at least 1,000 bytes, or a backup's acknowledgement would be delayed most.
 
 ## Smaller changes
 
@@ -88,6 +117,6 @@ The unsynced run also had more busy replies with longer intervals (0.1, 0.8 and 
 | The generator's threads round the times that they give their shared gap tracker, so that they write its cache lines less often | 2.9% of a thread at 5.2 µs per message, for sends alone | 1.8% at 3.7 µs |
 | The generator warms up until its compilers are idle, not for 3 s | 118 compilations and deoptimizations in a run's first 4 s | 65; one run each, on a busy machine |
 | A loop runs 32 timers per iteration, and the generator no longer visits every session each 20 ms | Not measured | 10,000 sessions on 2 gateways at 150,000/s: p50 0.9 ms, p99 5.9 ms, 0.04% busy |
-| Sessions are balanced at 7 µs per write and 0.8 µs per message, not 12 and 0.25 | Not measured | The four gateways' CPU times were within 1.4% |
+| Sessions are balanced at 7 µs per write and 0.8 µs per message, not 12 and 0.25 | Not measured | The four gateways' write counts were within 5% |
 
 Subscribers have no warm-up of their own. They read their images before the run, and the generator's compilers took 0.01 to 0.02 cores at the peak.

@@ -35,9 +35,6 @@ public final class EventLoop implements AutoCloseable {
     /** Linux adds a timer slack of 50 µs. A blocking poll would instead cost a wake-up for each arriving packet. */
     private static final long BATCHING_SLEEP_NS = MICROSECONDS.toNanos(50);
 
-    /** From this write interval on, a sleep is a small part of the delay, and replaces spinning too. */
-    private static final long MIN_SLEEPING_WRITE_INTERVAL_NS = MICROSECONDS.toNanos(100);
-
     /** After a pause, the heartbeats of thousands of connections stay due together. Orders must not wait for all. */
     private static final int MAX_TIMERS_PER_ITERATION = 32;
 
@@ -249,7 +246,7 @@ public final class EventLoop implements AutoCloseable {
 
     /** Returns whether this loop writes so often that it should sleep briefly when it has no work, and not spin. */
     public boolean isBatching() {
-        return flushScheduler.computeOrdinaryIntervalNs() >= MIN_SLEEPING_WRITE_INTERVAL_NS;
+        return flushScheduler.hasHighLoad();
     }
 
     /** Runs one iteration, waiting up to {@code maxWaitNs} for work. A positive result means that more may be ready. */

@@ -29,7 +29,11 @@ import java.util.stream.Stream;
  * @param gateways in the order in which the session tries them
  */
 record SessionPlan(Account account, double peakRate, boolean measured, List<Endpoint> gateways) {
-    private static final double BATCH_INTERVAL_SECONDS = 300e-6;
+    private static final double BATCH_INTERVAL_SECONDS = 800e-6;
+
+    /** A session with more messages in that interval is written sooner. */
+    private static final double SMALL_BATCH_SIZE = 3;
+
     private static final double SECONDS_PER_BATCH = 7e-6;
     private static final double SECONDS_PER_MESSAGE = 0.8e-6;
     private static final double SECONDS_PER_FIX_MESSAGE = 3e-6;
@@ -109,7 +113,9 @@ record SessionPlan(Account account, double peakRate, boolean measured, List<Endp
      * messages, and a fast session puts many messages in each, so the cost is far from proportional to the rate.
      */
     double estimateCores() {
-        double batchRate = peakRate / (1 + peakRate * BATCH_INTERVAL_SECONDS);
+        double batchSize = peakRate * BATCH_INTERVAL_SECONDS;
+        batchSize = Math.min(batchSize, Math.sqrt(batchSize * SMALL_BATCH_SIZE));
+        double batchRate = peakRate / (batchSize + Math.exp(-batchSize));
         double secondsPerMessage = (account.protocol().isFix() ? SECONDS_PER_FIX_MESSAGE : SECONDS_PER_MESSAGE)
                 + (Endpoint.isLoopback(gateways.get(0).host()) ? 0 : NETWORK_SECONDS_PER_MESSAGE);
         // The extra batch stands for heartbeats, so that idle sessions are spread too.

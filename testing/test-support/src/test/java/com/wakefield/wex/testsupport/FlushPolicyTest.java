@@ -30,9 +30,9 @@ class FlushPolicyTest {
     void shouldCombineWritesAtBothEndsOfASlowLink(String serverHost) {
         Link link = connect(serverHost, FAR_LATENCY_NS, 1).get(0);
 
-        // One connection settles at an interval of about 140 µs.
-        assertThat(countWrites(clientProcess, List.of(link.client))).isBetween(240, 340);
-        assertThat(countWrites(link.serverProcess, List.of(link.server))).isBetween(240, 340);
+        // One connection settles at an interval of about 170 µs.
+        assertThat(countWrites(clientProcess, List.of(link.client))).isBetween(220, 320);
+        assertThat(countWrites(link.serverProcess, List.of(link.server))).isBetween(220, 320);
         assertAllMessagesArrived();
     }
 
@@ -40,8 +40,8 @@ class FlushPolicyTest {
     void shouldCombineWritesOfManyConnectionsOnAFastNetwork() {
         connect("server", NEAR_LATENCY_NS, 20);
 
-        // About 300 µs.
-        assertThat(countWrites(clientProcess, getClients())).isBetween(20 * 115, 20 * 155);
+        // About 540 µs.
+        assertThat(countWrites(clientProcess, getClients())).isBetween(20 * 65, 20 * 95);
         assertAllMessagesArrived();
     }
 
@@ -79,6 +79,23 @@ class FlushPolicyTest {
         assertThat(isHeldBack(quiet, "x".repeat(32 * 1024))).isFalse();
         assertThat(isHeldBack(prioritized, "first")).isFalse();
         assertThat(isHeldBack(prioritized, "second")).isFalse();
+    }
+
+    @Test
+    void shouldHoldManyBytesBackForLessTimeThanFew() {
+        connect("server", NEAR_LATENCY_NS, 40);
+        List<RecordingHandler> clients = getClients();
+        countWrites(clientProcess, clients);
+        clientProcess.execute(() -> {
+            clients.forEach(client -> client.connection.flush());
+            clients.get(0).sendText("x".repeat(100));
+            clients.get(1).sendText("x".repeat(1_000));
+        });
+
+        simulation.runFor(Duration.ofNanos(300_000));
+
+        assertThat(clients.get(0).connection.getPendingBytes()).isPositive();
+        assertThat(clients.get(1).connection.getPendingBytes()).isZero();
     }
 
     @Test

@@ -159,7 +159,7 @@ public final class ConnectionOutput {
     long computeFlushTimeNs() {
         return bytesSinceLastWrite == 0 || bytesSinceLastWrite >= FULL_BATCH_LENGTH || blocked || closed
                 ? Long.MIN_VALUE
-                : lastWriteNs + group.getPolicy().computeIntervalNs(roundTripNs);
+                : lastWriteNs + group.getPolicy().computeIntervalNs(bytesSinceLastWrite, roundTripNs);
     }
 
     void runScheduledFlush() {

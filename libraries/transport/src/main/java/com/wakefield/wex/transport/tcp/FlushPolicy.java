@@ -6,16 +6,25 @@ import com.wakefield.wex.transport.timing.OrderLimits;
 
 /**
  * Chooses the least interval between two writes of a connection, from the recent write rate of a group of connections.
- * It is 0 at a low rate, and then rises in proportion to the rate. Each of {@code n} busy connections is so written at
- * an interval that grows with the square root of {@code n}, which minimizes a weighted sum of delay and CPU time. A
- * connection that was quiet for an interval is written at once. See journal/flush-policy.md.
+ * It is 0 at a low rate, and then rises in proportion to the rate. It is shorter while more messages wait, so a
+ * connection's interval falls with the square root of its message rate, which minimizes a weighted sum of delay and CPU
+ * time. A connection that was quiet for an interval is written at once. See journal/flush-policy.md.
  */
 final class FlushPolicy {
     /** The CPU time of a small write. It is not measured: a virtual network spends its part after the call returns. */
     private static final long WRITE_COST_NS = MICROSECONDS.toNanos(5);
 
-    /** The interval on a network without delay, if writes took all of the thread's time. */
-    private static final long FULL_LOAD_INTERVAL_NS = MICROSECONDS.toNanos(1_200);
+    /** The interval of a small batch on a network without delay, if writes took all of the thread's time. */
+    private static final long FULL_LOAD_INTERVAL_NS = MICROSECONDS.toNanos(3_600);
+
+    /** Three or four orders or reports. */
+    private static final long SMALL_BATCH_LENGTH = 300;
+
+    /** Even a short message on a prioritized link, such as an acknowledgement, has many orders waiting for it. */
+    private static final long MIN_PRIORITIZED_BATCH_LENGTH = 1_000;
+
+    /** From this load on, the intervals are several times as long as the shortest sleep. */
+    private static final double HIGH_LOAD = 0.18;
 
     /** Is subtracted from every interval, so that light traffic is never delayed. */
     private static final long IDLE_ALLOWANCE_NS = MICROSECONDS.toNanos(120);
@@ -26,10 +35,16 @@ final class FlushPolicy {
     /** Several of the longest intervals, so that one burst does not delay what follows it. */
     private static final double AVERAGING_TIME_NS = 4.0 * MAX_INTERVAL_NS;
 
+    private final boolean prioritized;
+
     /** The moving average of the share of time that writes take. */
     private double load;
 
     private long updateNs;
+
+    FlushPolicy(boolean prioritized) {
+        this.prioritized = prioritized;
+    }
 
     void recordWrite() {
         load += WRITE_COST_NS / AVERAGING_TIME_NS;
@@ -42,9 +57,15 @@ final class FlushPolicy {
         updateNs = nowNs;
     }
 
+    boolean hasHighLoad() {
+        return load >= HIGH_LOAD;
+    }
+
     /** A longer {@code roundTripNs} means a costlier packet or a slower peer, and a delay matters less beside it. */
-    long computeIntervalNs(long roundTripNs) {
-        long intervalNs = (long) (load * (FULL_LOAD_INTERVAL_NS + 2 * roundTripNs)) - IDLE_ALLOWANCE_NS;
+    long computeIntervalNs(int batchLength, long roundTripNs) {
+        long weight = Math.max(batchLength, prioritized ? MIN_PRIORITIZED_BATCH_LENGTH : SMALL_BATCH_LENGTH);
+        double localIntervalNs = (double) (FULL_LOAD_INTERVAL_NS * SMALL_BATCH_LENGTH) / weight;
+        long intervalNs = (long) (load * (localIntervalNs + 2 * roundTripNs)) - IDLE_ALLOWANCE_NS;
         return Math.max(0, Math.min(intervalNs, MAX_INTERVAL_NS));
     }
 }

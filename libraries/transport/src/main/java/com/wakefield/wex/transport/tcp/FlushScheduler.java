@@ -9,8 +9,8 @@ import java.util.ArrayDeque;
  */
 public final class FlushScheduler {
     private final EventLoop loop;
-    private final Group prioritizedGroup = new Group();
-    private final Group ordinaryGroup = new Group();
+    private final Group prioritizedGroup = new Group(new FlushPolicy(true));
+    private final Group ordinaryGroup = new Group(new FlushPolicy(false));
     private long deadlineNs = Long.MAX_VALUE;
 
     public FlushScheduler(EventLoop loop) {
@@ -22,9 +22,9 @@ public final class FlushScheduler {
         return deadlineNs;
     }
 
-    /** Returns the interval between the writes of a busy connection that is neither prioritized nor distant. */
-    public long computeOrdinaryIntervalNs() {
-        return ordinaryGroup.policy.computeIntervalNs(0);
+    /** Returns whether the connections that are not prioritized are written at a high rate. */
+    public boolean hasHighLoad() {
+        return ordinaryGroup.policy.hasHighLoad();
     }
 
     /** Writes the connections that are due, and returns their number. */
@@ -44,7 +44,11 @@ public final class FlushScheduler {
     /** The connections that share a policy. Only those with pending output cost any work. */
     final class Group {
         private final ArrayDeque<ConnectionOutput> pendingOutputs = new ArrayDeque<>();
-        private final FlushPolicy policy = new FlushPolicy();
+        private final FlushPolicy policy;
+
+        private Group(FlushPolicy policy) {
+            this.policy = policy;
+        }
 
         FlushPolicy getPolicy() {
             return policy;
