@@ -105,8 +105,10 @@ class SlowMachineTest {
         slowDown(exchange.getBackups(0).get(backupIndex), Slowness.PAUSES);
         member.sendOrdersForMs(1_000);
         member.takeAnswers();
+        double changeCount = countSourceChanges();
 
         assertThat(measureP99Ns()).isLessThan(2 * undisturbedNs);
+        assertThat(countSourceChanges()).isEqualTo(changeCount);
     }
 
     @Test
@@ -233,6 +235,11 @@ class SlowMachineTest {
         }
 
         assertThat(moves).isEmpty();
+    }
+
+    private double countSourceChanges() {
+        return RecordedMetrics.collectFrom(exchange.getNode(exchange.getGateway(0)))
+                .get("report_source_changes partition 0");
     }
 
     private int countMembers(NodeConfig gateway) {
