@@ -55,7 +55,7 @@ test=gateway.OverloadDelayTest#shouldSequenceAcceptedOrdersAtMostTheQueueLimitLa
   '0'
 test=gateway.QueueLimitTest#shouldAddTheWaitsOfAllStages \
   define_mutation ignore-the-wait-that-a-member-states RequestRouter \
-  'setLimits(message.queuedUs(),' 'setLimits(0,'
+  'startInput(message.queuedUs(),' 'startInput(0,'
 test=gateway.OverloadTest#shouldRefuseOrdersButHoldCancelsWhileAPartitionIsDown \
   define_mutation hold-orders-without-a-limit SessionRoute \
   'pendingInputs.expireOrders(overduePredicate, expiryHandler);' ''

@@ -40,7 +40,12 @@ public final class StageLatencies {
     private Map<Stage, Histogram> histograms = new EnumMap<>(Stage.class);
 
     public void record(Stage stage, long durationNs) {
-        getHistogram(stage).recordValue(Math.max(0, Math.min(durationNs, MAX_DURATION_NS)));
+        record(stage, durationNs, 1);
+    }
+
+    /** Records a sample that stands for {@code count} values. */
+    public void record(Stage stage, long durationNs, int count) {
+        getHistogram(stage).recordValueWithCount(Math.max(0, Math.min(durationNs, MAX_DURATION_NS)), count);
     }
 
     /** Returns the nanosecond histograms of the stages that have ever had a value. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.wakefield.wex.admin.DeliveryOperations.Backlog;
 import com.wakefield.wex.admin.DeliveryOperations.StreamEnd;
 import com.wakefield.wex.config.Account;
+import com.wakefield.wex.gateway.forwarding.RequestCodecs;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LoginFlags;
@@ -66,7 +67,7 @@ final class MemberConnection implements ConnectionHandler {
     private final Account account;
     private final List<Integer> readableSessions;
     private final ResumePositions resumePositions;
-    private final OrderRequestDecoder requestDecoder = new OrderRequestDecoder();
+    private final OrderRequestDecoder requestDecoder;
     private final TimeRequestDecoder timeRequestDecoder = new TimeRequestDecoder();
     private final TimeReplyEncoder timeReplyEncoder = new TimeReplyEncoder();
     private @Nullable MemberLogin login;
@@ -93,6 +94,7 @@ final class MemberConnection implements ConnectionHandler {
         this.directory = directory;
         this.partitions = partitions;
         this.connections = connections;
+        this.requestDecoder = connections.getCodecs().request();
         this.loginLimiter = loginLimiter;
         this.requestMeter = requestMeter;
         this.connection = connection;
@@ -112,6 +114,10 @@ final class MemberConnection implements ConnectionHandler {
 
     MemberMover getMover() {
         return connections.getMover();
+    }
+
+    RequestCodecs getCodecs() {
+        return connections.getCodecs();
     }
 
     MergeBudget getMergeBudget() {

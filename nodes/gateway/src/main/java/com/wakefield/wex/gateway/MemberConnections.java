@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import com.wakefield.wex.admin.DeliveryOperations.Backlog;
 import com.wakefield.wex.admin.DeliveryOperations.StreamEnd;
+import com.wakefield.wex.gateway.forwarding.RequestCodecs;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.EventLoop;
@@ -30,6 +31,7 @@ final class MemberConnections {
     private final MemberMover mover;
     private final BiConsumer<Integer, String> failureListener;
     private final RefusalVerifier refusalVerifier;
+    private final RequestCodecs codecs = RequestCodecs.create();
     private final MergeBudget mergeBudget = new MergeBudget();
     private final Map<Integer, List<MemberConnection>> connectionsBySession = new HashMap<>();
     private final Set<MemberConnection> connections = new LinkedHashSet<>();
@@ -69,6 +71,10 @@ final class MemberConnections {
         return connections.stream()
                 .filter(connection -> !connection.isSecondary())
                 .count();
+    }
+
+    RequestCodecs getCodecs() {
+        return codecs;
     }
 
     MergeBudget getMergeBudget() {

@@ -88,8 +88,9 @@ final class MemberLogin {
         this.routes = new SessionRoute[partitions.size()];
         this.resumeChecks = new ResumeCheck[partitions.size()];
         this.loginPositions = new long[partitions.size()];
-        this.requestRouter = new RequestRouter(loop, directory, account, id.number(), output, routes);
         this.phaseDeadlineNs = startNs + Timeouts.DEFAULTS.settlingTimeNs();
+        this.requestRouter =
+                new RequestRouter(loop, directory, account, id.number(), output, routes, member.getCodecs());
         this.pollTimer = loop.createTimer(this::poll);
         pollTimer.scheduleRepeating(Timeouts.DEFAULTS.heartbeatIntervalNs());
         partitions.forEach(this::addPartition);

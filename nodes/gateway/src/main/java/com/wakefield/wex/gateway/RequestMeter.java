@@ -1,5 +1,6 @@
 package com.wakefield.wex.gateway;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.protocol.Frame;
@@ -16,12 +17,19 @@ import java.util.Arrays;
  *
  * <p>Arrival times are in a direct-mapped table of fixed size, so the cost per request is constant whichever request
  * IDs a member chooses. A request whose slot is in use is counted but not timed: evicting the older request instead
- * would drop the slowest ones. See journal/order-latency-metric.md.
+ * would drop the slowest ones. Under load, only a fixed subset of the IDs is timed, with a weight. See
+ * journal/order-latency-metric.md.
  */
 final class RequestMeter {
     private static final int SLOT_BITS = 16;
-    /** Four consecutive request IDs share a cache line. */
-    private static final int GROUP_BITS = 2;
+
+    /** The subset has one in 16 requests. */
+    private static final int SUBSET_BITS = 4;
+
+    private static final long RATE_INTERVAL_NS = MILLISECONDS.toNanos(100);
+
+    /** Per interval. From 10,000 requests a second, the subset still has over 600. */
+    private static final int MAX_FULLY_TIMED_COUNT = 1_000;
 
     private static final int FRACTION_BITS = 8;
     private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
@@ -30,7 +38,7 @@ final class RequestMeter {
     private static final long SLOT_TIMEOUT_NS = SECONDS.toNanos(10);
 
     private final EventLoop loop;
-    /** Per slot, the request's key and then its arrival time or {@link #FREE}. */
+    /** Per slot, the request's key and then its arrival time or {@link #FREE}. An odd time stands for a subset. */
     private final long[] slots = new long[2 << SLOT_BITS];
 
     private final long[] answerCounts;
@@ -38,6 +46,9 @@ final class RequestMeter {
     private final ReportDecoder reportDecoder = new ReportDecoder();
     private long requestCount;
     private long loginCount;
+    private long intervalEndNs = Long.MIN_VALUE;
+    private long intervalStartCount;
+    private boolean timesSubset;
 
     RequestMeter(EventLoop loop, int partitionCount) {
         this.loop = loop;
@@ -50,7 +61,7 @@ final class RequestMeter {
     }
 
     LoginMeter createLoginMeter() {
-        return new LoginMeter((++loginCount * HASH_MULTIPLIER) << GROUP_BITS);
+        return new LoginMeter(++loginCount * HASH_MULTIPLIER);
     }
 
     void collectMetrics(MetricSink sink) {
@@ -76,9 +87,22 @@ final class RequestMeter {
         return loop.getNowNs() - ((loop.getNowNs() - earliestArrivalNs) >> FRACTION_BITS) * fraction;
     }
 
+    /** Counts a request. The previous interval decides, so whether a request is timed does not depend on its burst. */
+    private void countRequest() {
+        if (loop.getNowNs() >= intervalEndNs) {
+            timesSubset = requestCount - intervalStartCount > MAX_FULLY_TIMED_COUNT;
+            intervalEndNs = loop.getNowNs() + RATE_INTERVAL_NS;
+            intervalStartCount = requestCount;
+        }
+        requestCount++;
+    }
+
+    private static boolean isInSubset(long key) {
+        return key >>> (Long.SIZE - SUBSET_BITS) == 0;
+    }
+
     private static int getSlotIndex(long key) {
-        long group = ((key >>> GROUP_BITS) * HASH_MULTIPLIER) >>> (Long.SIZE - SLOT_BITS + GROUP_BITS);
-        return 2 * (int) ((group << GROUP_BITS) | (key & ((1 << GROUP_BITS) - 1)));
+        return 2 * (int) ((key << SUBSET_BITS) >>> (Long.SIZE - SLOT_BITS));
     }
 
     /** The requests and reports of one login. */
@@ -86,6 +110,9 @@ final class RequestMeter {
         private final long keyOffset;
         /** By partition, the last report that predates this login. Such reports are replays, not answers. */
         private final long[] lastReplayedSequences = new long[answerCounts.length];
+
+        /** The timed requests that are not in the subset. Without any, other answers need no lookup. */
+        private int otherTimedCount;
 
         private LoginMeter(long keyOffset) {
             this.keyOffset = keyOffset;
@@ -99,13 +126,17 @@ final class RequestMeter {
 
         /** {@code earliestArrivalNs} is the monotonic time since which the request may have waited in its socket. */
         void onRequest(long requestId, long earliestArrivalNs) {
-            requestCount++;
+            countRequest();
+            long key = computeKey(requestId);
+            if (timesSubset && !isInSubset(key)) {
+                return;
+            }
             long arrivalNs = estimateArrivalNs(earliestArrivalNs);
-            long key = keyOffset + requestId;
             int index = getSlotIndex(key);
             if (slots[index + 1] == FREE || arrivalNs - slots[index + 1] > SLOT_TIMEOUT_NS) {
                 slots[index] = key;
-                slots[index + 1] = arrivalNs;
+                slots[index + 1] = timesSubset ? arrivalNs | 1 : arrivalNs & ~1;
+                otherTimedCount += isInSubset(key) ? 0 : 1;
             }
         }
 
@@ -123,13 +154,26 @@ final class RequestMeter {
             answerCounts[partition]++;
             busyCounts[partition] += busy ? 1 : 0;
 
-            long key = keyOffset + requestId;
+            long key = computeKey(requestId);
+            if (otherTimedCount > 0 || isInSubset(key)) {
+                finishTiming(key, busy);
+            }
+        }
+
+        private long computeKey(long requestId) {
+            return (keyOffset + requestId) * HASH_MULTIPLIER;
+        }
+
+        private void finishTiming(long key, boolean busy) {
             int index = getSlotIndex(key);
-            if (slots[index] == key && slots[index + 1] != FREE) {
+            long arrivalNs = slots[index + 1];
+            if (slots[index] == key && arrivalNs != FREE) {
                 if (!busy) {
-                    loop.getStageLatencies().record(Stage.ORDER, loop.getNowNs() - slots[index + 1]);
+                    int weight = (arrivalNs & 1) == 0 ? 1 : 1 << SUBSET_BITS;
+                    loop.getStageLatencies().record(Stage.ORDER, loop.getNowNs() - arrivalNs, weight);
                 }
                 slots[index + 1] = FREE;
+                otherTimedCount -= isInSubset(key) ? 0 : 1;
             }
         }
     }

@@ -3,8 +3,8 @@ package com.wakefield.wex.gateway;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.wakefield.wex.config.Account;
+import com.wakefield.wex.gateway.forwarding.RequestCodecs;
 import com.wakefield.wex.protocol.Booleans;
-import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.attribute.AttributeDecoder;
@@ -30,10 +30,11 @@ final class RequestRouter {
     private final SessionRoute[] routes;
     private final boolean readOnly;
     private final boolean isFix;
-    private final OrderInputEncoder inputEncoder = new OrderInputEncoder();
-    private final OrderInputDecoder input =
-            new Frame().wrap(Requests.allocateInput(inputEncoder), 0).decode(new OrderInputDecoder());
-    private final AttributeDecoder attributes = new AttributeDecoder();
+    private final int session;
+    private final int loginNumber;
+    private final OrderInputEncoder inputEncoder;
+    private final OrderInputDecoder input;
+    private final AttributeDecoder attributes;
 
     /** The symbols of the cancels that waited for a partition's confirmation and then went to that partition. */
     private final LongHashSet resolvedSymbols = new LongHashSet(0);
@@ -50,7 +51,8 @@ final class RequestRouter {
             Account account,
             int loginNumber,
             MemberOutput output,
-            SessionRoute[] routes) {
+            SessionRoute[] routes,
+            RequestCodecs codecs) {
         this.loop = loop;
         this.directory = directory;
         this.policy = directory.getPolicy(account.member());
@@ -59,12 +61,16 @@ final class RequestRouter {
         this.highestSentOrderIds = new long[routes.length];
         this.readOnly = !account.protocol().isTrading();
         this.isFix = account.protocol().isFix();
-        inputEncoder.session(account.session()).loginNumber(loginNumber);
+        this.session = account.session();
+        this.loginNumber = loginNumber;
+        this.inputEncoder = codecs.inputEncoder();
+        this.input = codecs.input();
+        this.attributes = codecs.attributes();
     }
 
     /** Routes {@code message}, which may have waited in the member's socket since {@code socketArrivalNs}. */
     void route(OrderRequestDecoder message, long socketArrivalNs) {
-        long arrivalNs = setLimits(message.queuedUs(), message.deadlineNs(), socketArrivalNs);
+        long arrivalNs = startInput(message.queuedUs(), message.deadlineNs(), socketArrivalNs);
         RequestDecoder request = message.request();
         boolean takesOrderId = Requests.checkFormat(request).action() != Action.CANCEL;
         boolean hasValidAttributes = attributes.wrapRequest(message).isValidForOrder();
@@ -119,7 +125,7 @@ final class RequestRouter {
                     + " partition below " + routes.length + ", but has " + request.action() + " and " + partition);
         }
         if (Requests.isForAllPartitions(request) || findPartition(request.symbol()) == partition) {
-            setLimits(0, OrderLimits.NO_DEADLINE, arrivalNs);
+            startInput(0, OrderLimits.NO_DEADLINE, arrivalNs);
             inputEncoder
                     .knownDuplicate(Booleans.encode(false))
                     .firstLoginNumber(message.firstLoginNumber())
@@ -152,12 +158,12 @@ final class RequestRouter {
     }
 
     /**
-     * Sets the input's earlier wait and its deadline on this gateway's clock, and returns since when it has waited
-     * here.
+     * Sets the input's login, its earlier wait and its deadline on this gateway's clock, and returns since when it has
+     * waited here.
      */
-    private long setLimits(int earlierQueuedUs, long statedDeadlineNs, long socketArrivalNs) {
+    private long startInput(int earlierQueuedUs, long statedDeadlineNs, long socketArrivalNs) {
         long maxDelayNs = directory.getOrderLimits().getMaxDelayNs();
-        inputEncoder.queuedUs(earlierQueuedUs);
+        inputEncoder.session(session).loginNumber(loginNumber).queuedUs(earlierQueuedUs);
         if (statedDeadlineNs == OrderLimits.NO_DEADLINE) {
             inputEncoder.deadlineNs(socketArrivalNs - MICROSECONDS.toNanos(earlierQueuedUs) + maxDelayNs);
             return socketArrivalNs;

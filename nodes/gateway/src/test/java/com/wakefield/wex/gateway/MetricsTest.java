@@ -86,6 +86,28 @@ class MetricsTest {
     }
 
     @Test
+    void shouldWeightTheRequestsThatItTimesUnderLoad() {
+        TestMember member = exchange.logIn(1);
+        for (int elapsedMs = 0; elapsedMs < 1_000; elapsedMs++) {
+            if (elapsedMs == 800) {
+                exchange.pauseNodes(exchange.getBackups(0));
+            } else if (elapsedMs == 820) {
+                exchange.resumePartition(0);
+            }
+            for (int count = 0; count < 20; count++) {
+                member.getSession().cancel(1, ACME);
+            }
+            exchange.runForMs(1);
+        }
+        exchange.waitForAnswers(member);
+
+        // The slowest 1% of all requests are those of the first half of the pause.
+        assertThat(getOrderLatencies().getTotalCount()).isBetween(19_800L, 20_200L);
+        assertThat(NANOSECONDS.toMillis(getOrderLatencies().getValueAtPercentile(99)))
+                .isBetween(9L, 13L);
+    }
+
+    @Test
     void shouldIncludeTheTimeThatRequestsWaitInTheSocketOfAPausedGateway() {
         TestMember member = exchange.logIn(1);
         SimulatedProcess gateway = exchange.getProcess(exchange.getGateway(0));

@@ -26,7 +26,11 @@ public final class CongestionWindow {
     /** A shorter pause leaves less than the target in the queue. */
     private static final long MIN_PAUSE_NS = 2 * TARGET_QUEUE_NS;
 
-    private static final long MAX_PAUSE_NS = MILLISECONDS.toNanos(25);
+    private static final long MAX_PAUSE_NS = MILLISECONDS.toNanos(20);
+
+    /** At three quarters of the capacity, the backlog of a pause drains in three times its duration. */
+    private static final int DRAIN_FACTOR = 3;
+
     private static final long PAUSE_RETENTION_NS = MILLISECONDS.toNanos(2_000);
     private static final int UNLIMITED = Integer.MAX_VALUE;
     private static final int RESTART_FACTOR = 4;
@@ -62,7 +66,7 @@ public final class CongestionWindow {
         long targetSize = MIN_SIZE + costAtSend * (pathNs + TARGET_QUEUE_NS) / Math.max(1, pathNs + queuedNs);
         if (queuedNs > TARGET_QUEUE_NS) {
             queueStartNs = Math.min(queueStartNs, nowNs);
-            if ((wasFull || cost >= costAtSend) && nowNs - queueStartNs >= getRecentPauseNs(nowNs)) {
+            if ((wasFull || cost >= costAtSend) && nowNs - queueStartNs >= DRAIN_FACTOR * getRecentPauseNs(nowNs)) {
                 setSize(targetSize);
                 isSlowStart = false;
             }
@@ -77,8 +81,8 @@ public final class CongestionWindow {
 
     /**
      * No answer has been handled for {@code durationNs}. Where this path pauses, so do other gateways and members,
-     * whose backlogs look like the start of an overload. So a queue then lowers the size only if it outlasts such a
-     * pause.
+     * whose backlogs look like the start of an overload. So a queue then lowers the size only if it outlasts the
+     * backlog of such a pause.
      */
     public void onPause(long durationNs, long nowNs) {
         if (durationNs > MIN_PAUSE_NS) {
