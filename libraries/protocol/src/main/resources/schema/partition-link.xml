@@ -28,7 +28,7 @@
     <field name="linkSequence" id="1" type="int64"/>
     <field name="appliedEpoch" id="2" type="int64"/>
     <field name="appliedPosition" id="3" type="int64"/>
-    <field name="queuedUs" id="4" type="int32" description="How long inputs now wait in this replica, on its running clocks."/>
+    <field name="queuedUs" id="4" type="int32" description="The longest standing queue in this replica, on its running clocks."/>
     <field name="delayUs" id="5" type="OptionalUint16" sinceVersion="2" description="Since linkSequence was matched."/>
   </sbe:message>
 

@@ -126,7 +126,7 @@ final class InputForwarder {
         long replicaQueuedNs = Math.max(link.getQueuedNs(), primary == null ? 0 : primary.getQueuedNs());
         long readDurationNs =
                 loop.getRunningClock().measureSinceNs(link.getConnection().getReadStartNs());
-        window.acknowledge(linkSequence, replicaQueuedNs + readDurationNs);
+        window.acknowledge(linkSequence, Math.max(replicaQueuedNs, readDurationNs));
     }
 
     private boolean recordCredit(boolean hasCredit) {

@@ -102,14 +102,14 @@ final class GatewayLink {
         }
     }
 
-    int doWork(long nowNs, long matcherDelayNs, boolean stalled) {
+    int doWork(long nowNs, long matcherWaitNs, boolean stalled) {
         if (announcedStall != stalled) {
             announcedStall = stalled;
             connection.append(stallEncoder).stalled(Booleans.encode(stalled));
         }
         int workCount = inputReceiver.doWork() + reportSender.doWork();
         if (acknowledgedPosition != replica.getAppliedPosition()) {
-            acknowledge(nowNs, matcherDelayNs);
+            acknowledge(nowNs, matcherWaitNs);
         }
         return workCount;
     }
@@ -150,7 +150,7 @@ final class GatewayLink {
         acknowledgedPosition = -1;
     }
 
-    private void acknowledge(long nowNs, long matcherDelayNs) {
+    private void acknowledge(long nowNs, long matcherWaitNs) {
         if (connection.isWriteBlocked()
                 || (!reportSender.hasSessions() && replica.getServingRole() != ReplicaRole.PRIMARY)) {
             return;
@@ -166,7 +166,7 @@ final class GatewayLink {
                     .linkSequence(linkSequence)
                     .appliedEpoch(replica.getAppliedEpoch())
                     .appliedPosition(replica.getAppliedPosition())
-                    .queuedUs(Requests.toQueuedUs(inputReceiver.getRecentWaitNs() + matcherDelayNs))
+                    .queuedUs(Requests.toQueuedUs(Math.max(inputReceiver.getStandingWaitNs(), matcherWaitNs)))
                     .delayUs(Requests.toQueuedUs(nowNs - matchedNs));
             acknowledgedSequence = linkSequence;
             nextAckNs = nowNs + ACK_INTERVAL_NS;

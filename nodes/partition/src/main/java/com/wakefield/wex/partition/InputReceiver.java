@@ -39,6 +39,7 @@ final class InputReceiver {
     private long sentNs;
     private long upstreamQueuedNs;
     private long recentWaitNs;
+    private long socketBusyNs;
 
     InputReceiver(
             EventLoop loop,
@@ -85,9 +86,9 @@ final class InputReceiver {
         }
     }
 
-    /** Returns how long the last order had waited when it was read, since the gateway forwarded it. */
-    long getRecentWaitNs() {
-        return recentWaitNs;
+    /** Returns the standing wait of the last order in this link's socket. */
+    long getStandingWaitNs() {
+        return BacklogMonitor.computeStandingWaitNs(recentWaitNs, socketBusyNs);
     }
 
     void onInputTime(InputTimeDecoder time) {
@@ -107,6 +108,7 @@ final class InputReceiver {
                         : attributes.getLength());
         long waitStartNs = Math.max(socketArrivalNs - upstreamQueuedNs, sentNs);
         recentWaitNs = loop.getRunningClock().measureSinceNs(waitStartNs);
+        socketBusyNs = loop.getRunningClock().measureSinceNs(socketArrivalNs);
         if (!heldOrders.tryHold(input, recentWaitNs)) {
             append(input, waitStartNs);
         }

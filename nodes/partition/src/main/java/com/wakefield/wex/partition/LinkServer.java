@@ -90,10 +90,10 @@ final class LinkServer implements Acceptor {
         }
         int workCount = 0;
         boolean stalled = backlog.poll();
-        long matcherDelayNs = backlog.getMatcherAgeNs();
+        long matcherWaitNs = backlog.getStandingWaitNs();
         for (int index = 0; index < gatewayLinks.size(); index++) {
             GatewayLink link = gatewayLinks.get(index);
-            workCount += link.doWork(nowNs, matcherDelayNs, stalled);
+            workCount += link.doWork(nowNs, matcherWaitNs, stalled);
             if (link.getReportSender().pollDelivery()) {
                 deliveredPosition = replica.getAppliedPosition();
             }

@@ -24,7 +24,7 @@ public final class CongestionWindow {
     private static final long MAX_BURST_NS = MILLISECONDS.toNanos(2);
 
     /** A shorter pause leaves less than the target in the queue. */
-    private static final long MIN_PAUSE_NS = 2 * TARGET_QUEUE_NS;
+    private static final long MIN_PAUSE_NS = TARGET_QUEUE_NS;
 
     private static final long MAX_PAUSE_NS = MILLISECONDS.toNanos(20);
 

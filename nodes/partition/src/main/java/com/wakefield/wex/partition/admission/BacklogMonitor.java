@@ -1,5 +1,7 @@
 package com.wakefield.wex.partition.admission;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.transport.EventLoop;
@@ -12,6 +14,9 @@ import com.wakefield.wex.transport.timing.OrderLimits;
  * a paused thread is no queue, so then it <i>holds</i> them, and only their deadline runs.
  */
 public final class BacklogMonitor {
+    /** The queue that gateways aim at. */
+    private static final long MAX_BURST_NS = MICROSECONDS.toNanos(1_500);
+
     private final EventLoop loop;
     private final Replica<?> replica;
     private final OrderLimits limits;
@@ -69,9 +74,17 @@ public final class BacklogMonitor {
         return isStalled() && !isHolding;
     }
 
-    /** Returns how long the matcher's next entry has waited for it. */
-    public long getMatcherAgeNs() {
-        return matcherQueue.getAgeNs();
+    /**
+     * Returns the part of {@code waitNs} that shows a standing queue, in a stage that has been busy for {@code busyNs}.
+     * The end of a short burst waits too, but a smaller window would then only leave the stage idle for longer.
+     */
+    public static long computeStandingWaitNs(long waitNs, long busyNs) {
+        return Math.min(waitNs, Math.max(MAX_BURST_NS, busyNs - MAX_BURST_NS));
+    }
+
+    /** Returns the standing wait of the matcher's next entry. */
+    public long getStandingWaitNs() {
+        return computeStandingWaitNs(matcherQueue.getAgeNs(), matcherQueue.getBusyNs());
     }
 
     /** Returns about how long a new order would wait for the matcher. */

@@ -61,6 +61,11 @@ final class MatcherQueue {
         return savedTimesNs.isEmpty() ? 0 : matcherNowNs - savedTimesNs.peekLong();
     }
 
+    /** Returns for how long the matcher has had work without interruption. */
+    long getBusyNs() {
+        return matcherNowNs - startNs;
+    }
+
     /** Returns how long the entries will take at the speed since the queue began, or the maximum if that is unknown. */
     long estimateDrainNs() {
         return appliedPosition == startPosition
