@@ -170,8 +170,7 @@ final class ReportReplayer {
 
     private boolean loadBlocks(Replay replay) {
         OutputLog log = replica.getOutputLog();
-        BlockRange range =
-                replica.getDrainedStateMachine().getReports(replay.session).findBlocks(replay.firstSequence);
+        BlockRange range = replica.getStateMachine().getReports(replay.session).findBlocks(replay.firstSequence);
         if (range.load(
                 position -> log.isCached(position) ? Optional.of(log.getCachedRecord(position)) : Optional.empty())) {
             replay.range = range;

@@ -73,6 +73,23 @@ class MatcherPipelineTest {
     }
 
     @Test
+    void shouldBoundTheOrdersThatADrainWaitsFor() {
+        try (PartitionState state = new PartitionState(task -> {})) {
+            applyEntry(state, createFirstEntry());
+            LogRecord entry = createEntry(
+                    Stream.generate(() -> encodeOrder(Side.BUY, 1)).limit(150).toList());
+            assertThat(state.getPipeline().offerEntry(entry)).isTrue();
+            assertThat(state.getPipeline().offerEntry(entry)).isTrue();
+            assertThat(state.getPipeline().offerEntry(entry)).isFalse();
+
+            state.getPipeline().awaitCompletion();
+            applyEntry(state, state.getPipeline().peekCompletedEntry());
+
+            assertThat(state.getPipeline().offerEntry(entry)).isTrue();
+        }
+    }
+
+    @Test
     void shouldWithholdTheEngineUntilAStalledPipelineIsDrained() {
         try (PartitionState state = new PartitionState(task -> {})) {
             applyEntry(state, createFirstEntry());

@@ -31,12 +31,15 @@ import org.jspecify.annotations.Nullable;
  * call that would throws.
  */
 public final class MatcherPipeline implements EntryPipeline, AutoCloseable {
-    private static final int SLOT_COUNT = 8;
+    private static final int SLOT_COUNT = 32;
+
+    /** About 800 orders, or 0.3 ms. That keeps the matcher busy, and bounds the wait of a reader of the engine. */
+    private static final int MAX_PENDING_LENGTH = 16 * 1024;
 
     private final ReportListener listener;
     private final @Nullable Executor executor;
     private final MatchingEngine engine = new MatchingEngine(new EngineListener());
-    private final PipelineSlot[] slots = new PipelineSlot[SLOT_COUNT];
+    private final PipelineSlot[] slots;
     private final Runnable matchTask = this::matchAcceptedEntries;
     private final ReportBatch batch = new ReportBatch();
     private final Frame input = new Frame();
@@ -47,12 +50,14 @@ public final class MatcherPipeline implements EntryPipeline, AutoCloseable {
     private volatile @Nullable Throwable failure;
     private long appliedCount;
     private @Nullable PipelineSlot matchingSlot;
+    private int pendingLength;
     private int pendingWork;
 
     /** Without an {@code executor}, the pipeline accepts no entry. {@code listener} always runs on the event loop. */
     public MatcherPipeline(ReportListener listener, @Nullable Executor executor) {
         this.listener = listener;
         this.executor = executor;
+        this.slots = new PipelineSlot[executor == null ? 0 : SLOT_COUNT];
         Arrays.setAll(slots, index -> new PipelineSlot());
     }
 
@@ -72,10 +77,14 @@ public final class MatcherPipeline implements EntryPipeline, AutoCloseable {
 
     @Override
     public boolean offerEntry(LogRecord entry) {
-        if (executor == null || acceptedCount - appliedCount == SLOT_COUNT || !hasOnlyOrders(entry)) {
+        if (executor == null
+                || acceptedCount - appliedCount == SLOT_COUNT
+                || pendingLength >= MAX_PENDING_LENGTH
+                || !hasOnlyOrders(entry)) {
             return false;
         }
         pendingWork = getPendingWork();
+        pendingLength += entry.getLength();
         long count = acceptedCount;
         getSlot(count).setEntry(entry);
         acceptedCount = count + 1;
@@ -108,6 +117,7 @@ public final class MatcherPipeline implements EntryPipeline, AutoCloseable {
                 engine.onEntry(entry, controlInputListener);
             } else {
                 PipelineSlot slot = getSlot(appliedCount++);
+                pendingLength -= slot.getEntry().getLength();
                 pendingWork = slot.getPendingWork();
                 slot.deliverResults(batch, listener, controlInputListener);
             }
