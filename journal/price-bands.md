@@ -16,5 +16,8 @@ A reopening without a trade takes the band as its reference. With the last trade
 
 A plain enter used to test two bit sets, for restricted and for collecting books. A collecting book is restricted, so it now tests one, and bands add no test.
 
+**Rule 201** costs a trade one comparison with a price that is 0 while the rule is off. A restricted book sets the same bit. The matcher counts the triggering trades instead of
+keeping a flag, because otherwise one broken trade at $0.01 would still restrict short sales for two days.
+
 The property test found that the matcher chose between `PRICE_BAND` and `PRICE_COLLAR` after the order's trades had moved the collar.
 The simulator found that `wex check` missed the end of a timer input, which had never been an event before.

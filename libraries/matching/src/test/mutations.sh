@@ -119,3 +119,8 @@ test=matching.HiddenSharesTest#shouldPublishNoChangeOfTheSharesThatAreNotDisplay
 test=matching.HiddenSharesTest#shouldFillDisplayedThenReserveThenHiddenSharesInAnAuction \
   define_mutation rank-a-renewed-slice-as-displayed AuctionSide \
   'state.auctions.running.lastExchangeOrderId' 'Long.MAX_VALUE'
+
+# Rule 201
+test=matching.ShortSaleRestrictionTest#shouldRejectAShortSaleAtTheBestBidAfterAFallOfTenPercent \
+  define_mutation replace-a-short-sale-down-to-the-bid Matcher \
+  'OrderExtensions.isShortSale(order)' 'false'

@@ -98,6 +98,12 @@
     <field name="holdMs" id="2" type="int32"/>
     <field name="limitStateMs" id="3" type="int32"/>
     <field name="pauseMs" id="4" type="int32"/>
+    <field name="testsShortSales" id="5" type="BooleanType"/>
+  </sbe:message>
+
+  <sbe:message name="ShortSaleRestrictionInput" id="146" sinceVersion="4"
+    description="Continues the previous day's restriction. No effect unless the symbol is listed and short sales are tested.">
+    <field name="symbol" id="1" type="int64"/>
   </sbe:message>
 
   <sbe:message name="HaltInput" id="39" description="Halts or resumes. No effect if the symbol is not listed.">

@@ -58,6 +58,7 @@
       <validValue name="SWEEP_LIMIT">24</validValue>
       <validValue name="SESSION_RULES_MISSING">25</validValue>
       <validValue name="TRADING_PHASE">26</validValue>
+      <validValue name="SHORT_SALE_PRICE">27</validValue>
       <validValue name="INVALID_ATTRIBUTE">30</validValue>
       <validValue name="PARTITION_RECOVERED">40</validValue>
       <validValue name="EXPIRED_UNSENT">41</validValue>

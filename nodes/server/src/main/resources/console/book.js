@@ -108,6 +108,9 @@ function createHeading(book, partition) {
  */
 function createRestrictionNotes(book) {
   const notes = book.upper_band === undefined ? [] : [`price bands ${book.lower_band} to ${book.upper_band}`];
+  if (book.short_sale_restricted) {
+    notes.push("short sales restricted");
+  }
   return notes.map((note) => createElement("p", { class: "muted" }, note));
 }
 

@@ -78,6 +78,7 @@ interface BookEvent {
   halt_reason?: string;
   lower_band?: string;
   upper_band?: string;
+  short_sale_restricted?: boolean;
   auction?: { type: string; indicative_price: string | null; paired_quantity: number; surplus: number };
   stale: boolean;
   bids: BookLevel[];

@@ -88,6 +88,10 @@ record NextDayPlan(ClusterConfig config, Collection<PartitionStatus> statuses) {
                     .filter(book -> book.halted() && !book.delisted())
                     .forEach(book ->
                             commands.add(MarketCommand.forHalt(Symbols.decode(book.symbol()), book.haltReason())));
+            status.symbols().stream()
+                    .filter(SymbolStatus::restrictsNextDaysShortSales)
+                    .forEach(book -> commands.add(
+                            new MarketCommand(Action.RESTRICT_SHORT_SALES, Symbols.decode(book.symbol()))));
             status.listBlockedMembers(config).forEach(member -> commands.add(new MarketCommand(Action.BLOCK, member)));
         }
         ReferenceData.findFirstHalts(config, statuses)

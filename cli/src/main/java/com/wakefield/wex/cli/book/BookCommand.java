@@ -137,6 +137,9 @@ public final class BookCommand implements Runnable, FeedListener {
         if (book.getHaltReason() != HaltReason.NONE) {
             output.println("halt reason " + EnumNames.format(book.getHaltReason()));
         }
+        if (book.isShortSaleRestricted()) {
+            output.println("short sales restricted");
+        }
         if (book.getUpperBand() != 0) {
             output.println(
                     "price bands " + Prices.format(book.getLowerBand()) + " to " + Prices.format(book.getUpperBand()));

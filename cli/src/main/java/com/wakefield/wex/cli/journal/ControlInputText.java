@@ -31,6 +31,7 @@ import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
 import com.wakefield.wex.protocol.codec.ReferencePriceInputDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.SessionRulesInputDecoder;
+import com.wakefield.wex.protocol.codec.ShortSaleRestrictionInputDecoder;
 import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.TimerInputDecoder;
@@ -87,6 +88,11 @@ record ControlInputText(int session, long symbol, String text) {
                         price.symbol(),
                         " reference_price=" + Prices.format(price.referencePrice()));
             }
+            case ShortSaleRestrictionInputDecoder.TEMPLATE_ID ->
+                describeSymbolInput(
+                        "restrict-short-sales",
+                        input.decode(new ShortSaleRestrictionInputDecoder()).symbol(),
+                        "");
             case DelistInputDecoder.TEMPLATE_ID -> {
                 DelistInputDecoder delisting = input.decode(new DelistInputDecoder());
                 yield describeSymbolInput(
@@ -194,7 +200,8 @@ record ControlInputText(int session, long symbol, String text) {
             case VolatilityRulesInputDecoder.TEMPLATE_ID -> {
                 VolatilityRulesInputDecoder rules = input.decode(new VolatilityRulesInputDecoder());
                 yield "volatility-rules mean_ms=" + rules.meanMs() + " hold_ms=" + rules.holdMs() + " limit_state_ms="
-                        + rules.limitStateMs() + " pause_ms=" + rules.pauseMs();
+                        + rules.limitStateMs() + " pause_ms=" + rules.pauseMs() + " tests_short_sales="
+                        + Booleans.decode(rules.testsShortSales());
             }
             default -> "unknown type=" + input.getType() + " length=" + input.getLength();
         };

@@ -25,7 +25,8 @@ class NextDayPlanTest {
                 10_0000,
                 12_0000,
                 0,
-                0);
+                0,
+                false);
 
         assertThat(NextDayPlan.getClosingPrice(new Listing("ACME", 10_0000, 1, 0), status))
                 .isEqualTo(expectedPrice);

@@ -22,6 +22,7 @@ import java.time.ZoneId;
  * @param auctionCollarPercent how far from its reference an auction may trade before it is extended
  * @param auctionExtensionSeconds how long an extended auction collects further orders
  * @param luldMeanSeconds see {@link VolatilityRules}, also for the next three
+ * @param shortSalePriceTest whether Rule 201 applies
  */
 public record ClusterSettings(
         boolean syncBeforeAck,
@@ -40,7 +41,8 @@ public record ClusterSettings(
         int luldMeanSeconds,
         int luldHoldSeconds,
         int luldLimitStateSeconds,
-        int luldPauseSeconds) {
+        int luldPauseSeconds,
+        boolean shortSalePriceTest) {
     /** Leaves most of the second in which a feed must catch up to the subscriber's own delays. */
     private static final int MAX_FEED_INTERVAL_MS = 250;
 
@@ -66,7 +68,8 @@ public record ClusterSettings(
             300,
             30,
             15,
-            300);
+            300,
+            false);
 
     public ClusterSettings {
         requireInRange("auction_collar_percent", auctionCollarPercent, MAX_AUCTION_COLLAR_PERCENT);
@@ -101,7 +104,8 @@ public record ClusterSettings(
                 luldMeanSeconds * 1_000,
                 luldHoldSeconds * 1_000,
                 luldLimitStateSeconds * 1_000,
-                luldPauseSeconds * 1_000);
+                luldPauseSeconds * 1_000,
+                shortSalePriceTest);
     }
 
     private static void requireInRange(String key, int value, int maxValue) {

@@ -25,6 +25,8 @@ public record MarketCommand(Action action, String target, int price, HaltReason 
         BLOCK,
         UNBLOCK,
         SET_REFERENCE_PRICE,
+        /** Continues the previous day's short sale restriction of a symbol. */
+        RESTRICT_SHORT_SALES,
         /** Only at the start of a day: moves all numbers to the range of the recovery number {@code target}. */
         RENUMBER
     }
@@ -61,6 +63,7 @@ public record MarketCommand(Action action, String target, int price, HaltReason 
             case RESUME -> AuctionInputs.encodeResumption(encodeTarget(), auctionDelayMs);
             case BLOCK, UNBLOCK ->
                 ControlInputs.encodeKillSwitch(MemberRules.createDefault(target).getMemberId(), action == Action.BLOCK);
+            case RESTRICT_SHORT_SALES -> ControlInputs.encodeShortSaleRestriction(Symbols.encode(target));
             case RENUMBER -> ControlInputs.encodeRecovery(Integer.parseInt(target));
             case SET_REFERENCE_PRICE -> {
                 if (price < 1) {

@@ -99,6 +99,12 @@ public final class BookEventPublisher {
         }
     }
 
+    public void publishShortSaleRestriction(OrderBook book) {
+        if (listener != null) {
+            listener.onShortSaleRestrictionChanged(book);
+        }
+    }
+
     public void publishImbalance(OrderBook book, Imbalance imbalance) {
         if (listener != null && imbalance.getType() != AuctionType.NONE) {
             listener.onImbalance(book, imbalance);

@@ -46,6 +46,8 @@ public interface BookListener {
     /** The price bands have changed, other than with the status. */
     default void onBandsChanged(OrderBook book) {}
 
+    default void onShortSaleRestrictionChanged(OrderBook book) {}
+
     /** Comes each second of the journaled time, for each symbol that collects orders or has on-close orders. */
     default void onImbalance(OrderBook book, Imbalance imbalance) {}
 

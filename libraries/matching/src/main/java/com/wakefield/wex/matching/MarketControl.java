@@ -3,6 +3,7 @@ package com.wakefield.wex.matching;
 import com.wakefield.wex.matching.auction.AuctionRunner;
 import com.wakefield.wex.matching.trade.TradeBreaker;
 import com.wakefield.wex.matching.volatility.BandControl;
+import com.wakefield.wex.matching.volatility.ShortSaleControl;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LoginFlags;
@@ -34,6 +35,7 @@ import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
 import com.wakefield.wex.protocol.codec.ReferencePriceInputDecoder;
 import com.wakefield.wex.protocol.codec.SessionRulesInputDecoder;
+import com.wakefield.wex.protocol.codec.ShortSaleRestrictionInputDecoder;
 import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.TimerInputDecoder;
@@ -41,6 +43,7 @@ import com.wakefield.wex.protocol.codec.TradeBreakInputDecoder;
 import com.wakefield.wex.protocol.codec.VolatilityRulesInputDecoder;
 import com.wakefield.wex.protocol.trade.TradeBreak;
 import java.util.List;
+import java.util.Optional;
 
 /** Applies the inputs that are not order messages: logins, reference data and operators' commands. */
 final class MarketControl {
@@ -51,6 +54,7 @@ final class MarketControl {
     private final StatusControl statuses;
     private final TradeBreaker tradeBreaker;
     private final BandControl bands;
+    private final ShortSaleControl shortSales;
     private final AuctionRunner auctions;
     private final TimerInputDecoder timerDecoder = new TimerInputDecoder();
     private final MarkInputDecoder markDecoder = new MarkInputDecoder();
@@ -68,7 +72,8 @@ final class MarketControl {
         this.reports = reports;
         statuses = new StatusControl(state, reports, bookEvents);
         bands = new BandControl(state, matcher, statuses, reports, bookEvents);
-        tradeBreaker = new TradeBreaker(state, bands, reports, bookEvents);
+        shortSales = new ShortSaleControl(state, reports, bookEvents);
+        tradeBreaker = new TradeBreaker(state, bands, shortSales, reports, bookEvents);
         auctions = new AuctionRunner(state, matcher, massCanceler, statuses, bookEvents);
     }
 
@@ -101,7 +106,11 @@ final class MarketControl {
                 bands.advanceTime();
             }
             case VolatilityRulesInputDecoder.TEMPLATE_ID ->
-                state.bandedBooks.rules = VolatilityRules.decode(input.decode(new VolatilityRulesInputDecoder()));
+                onVolatilityRules(VolatilityRules.decode(input.decode(new VolatilityRulesInputDecoder())));
+            case ShortSaleRestrictionInputDecoder.TEMPLATE_ID ->
+                Optional.ofNullable(state.findBook(input.decode(new ShortSaleRestrictionInputDecoder())
+                                .symbol()))
+                        .ifPresent(shortSales::continueFromPreviousDay);
             case AuctionRulesInputDecoder.TEMPLATE_ID ->
                 state.auctions.rules = AuctionRules.decode(input.decode(new AuctionRulesInputDecoder()));
             case KillSwitchInputDecoder.TEMPLATE_ID -> onKillSwitch(input.decode(new KillSwitchInputDecoder()));
@@ -190,6 +199,15 @@ final class MarketControl {
         if (book != null) {
             book.setReferencePrice(input.referencePrice());
             bands.onReferencePriceChanged(book);
+            shortSales.restartTest(book);
+        }
+    }
+
+    private void onVolatilityRules(VolatilityRules rules) {
+        boolean changesTest = rules.testsShortSales() != state.bandedBooks.rules.testsShortSales();
+        state.bandedBooks.rules = rules;
+        if (changesTest) {
+            state.books.forEach(shortSales::restartTest);
         }
     }
 
@@ -204,6 +222,9 @@ final class MarketControl {
     private void onSymbolRules(SymbolRulesInputDecoder input) {
         boolean isNewListing = state.findBook(input.symbol()) == null;
         OrderBook book = state.findOrAddBook(input.symbol(), input.referencePrice());
+        if (isNewListing) {
+            shortSales.restartTest(book);
+        }
         if (isNewListing && input.haltReason() != 0) {
             statuses.haltNewListing(book, HaltReason.fromCode(input.haltReason()));
         }

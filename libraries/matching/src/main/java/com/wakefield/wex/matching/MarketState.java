@@ -59,8 +59,8 @@ public final class MarketState implements AutoCloseable {
     public final CrossLog crosses = new CrossLog();
 
     /**
-     * The listing indexes of the books that have a collar, bands or hidden shares, or are not open. Orders in others
-     * skip those checks.
+     * The listing indexes of the books that have a collar, bands, hidden shares or a short sale restriction, or are not
+     * open. Orders in others skip those checks.
      */
     final BitSet restrictedBooks = new BitSet();
 
@@ -142,13 +142,14 @@ public final class MarketState implements AutoCloseable {
         updateRestrictedBit(book);
     }
 
-    void updateRestrictedBit(OrderBook book) {
+    public void updateRestrictedBit(OrderBook book) {
         restrictedBooks.set(
                 book.getListingIndex(),
                 book.status != MarketStatus.OPEN
                         || book.collarBasisPoints != 0
                         || book.bands != null
-                        || book.hasHadHiddenShares);
+                        || book.hasHadHiddenShares
+                        || book.shortSales.isInEffect());
     }
 
     /** Call this after a change of the rules of {@code session}, or of its member's kill switch. */

@@ -5,6 +5,7 @@ import static com.wakefield.wex.matching.book.RecordPool.NULL;
 import com.wakefield.wex.matching.book.Book;
 import com.wakefield.wex.matching.book.BookSide;
 import com.wakefield.wex.matching.book.Order;
+import com.wakefield.wex.matching.book.OrderExtensions;
 import com.wakefield.wex.matching.book.OrderList;
 import com.wakefield.wex.matching.book.OrderQueue;
 import com.wakefield.wex.matching.book.RecordPool;
@@ -57,7 +58,8 @@ public final class Matcher {
             return;
         }
         boolean isRestricted = state.restrictedBooks.get(request.listingIndex);
-        if (isRestricted && !admitToRestrictedBook(session, request, request.side, request.mayRest())) {
+        if (isRestricted
+                && !admitToRestrictedBook(session, request, request.side, request.mayRest(), request.isShortSale())) {
             return;
         }
         if (request.timeInForce > Request.FOK || (isRestricted && isCollecting(request))) {
@@ -192,7 +194,9 @@ public final class Matcher {
         }
         boolean isRestricted = state.restrictedBooks.get(request.listingIndex);
         boolean isDayLimit = Order.isDisplayed(order) || Order.getQueue(order).isDayLimit();
-        if (isRestricted && !admitToRestrictedBook(session, request, Order.getSide(order), isDayLimit)) {
+        if (isRestricted
+                && !admitToRestrictedBook(
+                        session, request, Order.getSide(order), isDayLimit, OrderExtensions.isShortSale(order))) {
             return;
         }
         long oppositeSide = Book.getOppositeSide(book, Order.getSide(order));
@@ -240,8 +244,9 @@ public final class Matcher {
     }
 
     /** Returns false if it has refused the enter or replace. */
-    private boolean admitToRestrictedBook(Session session, Request request, short side, boolean mayRest) {
-        Reason reason = protections.checkSymbol(request, side, mayRest);
+    private boolean admitToRestrictedBook(
+            Session session, Request request, short side, boolean mayRest, boolean isShortSale) {
+        Reason reason = protections.checkSymbol(request, side, mayRest, isShortSale);
         boolean isBusy = state.bandedBooks.findOrderThroughBand(state.books.get(request.listingIndex)) != NULL;
         if (reason == Reason.NONE && !isBusy) {
             return true;

@@ -8,6 +8,7 @@ import com.wakefield.wex.matching.book.Order;
 import com.wakefield.wex.matching.book.OrderQueue;
 import com.wakefield.wex.matching.book.PriceLevels;
 import com.wakefield.wex.matching.volatility.PriceBands;
+import com.wakefield.wex.matching.volatility.ShortSaleRestriction;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.auction.HaltReason;
 import com.wakefield.wex.protocol.codec.Side;
@@ -24,10 +25,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OrderBook {
     public final PendingAuction pendingAuction = new PendingAuction();
+    public final ShortSaleRestriction shortSales = new ShortSaleRestriction();
     public MarketStatus status = MarketStatus.OPEN;
     public HaltReason statusReason = HaltReason.NONE;
     public HaltReason ownHaltReason = HaltReason.NONE;
     public int collarBasisPoints;
+    public int shortSaleTriggerPrice;
 
     /** Null unless the symbol has a limit up-limit down tier. */
     public @Nullable PriceBands bands;

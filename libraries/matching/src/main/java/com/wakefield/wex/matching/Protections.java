@@ -1,5 +1,6 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.matching.book.Book;
 import com.wakefield.wex.matching.book.BookSide;
 import com.wakefield.wex.matching.book.PriceTrie;
 import com.wakefield.wex.matching.sweep.LevelScanner;
@@ -51,7 +52,7 @@ final class Protections {
     }
 
     /** Checks an enter or replace in a restricted book. {@code mayRest} means as a day limit order. */
-    Reason checkSymbol(Request request, short side, boolean mayRest) {
+    Reason checkSymbol(Request request, short side, boolean mayRest, boolean isShortSale) {
         OrderBook book = getBook(request);
         if (book.isDelisted) {
             return Reason.UNKNOWN_SYMBOL;
@@ -63,7 +64,14 @@ final class Protections {
             return Reason.PRICE_COLLAR;
         }
         boolean isThroughBand = book.getUpperBand() != 0 && isThrough(request.price, side, getBand(book, side));
-        return mayRest && isThroughBand ? Reason.PRICE_BAND : Reason.NONE;
+        if (mayRest && isThroughBand) {
+            return Reason.PRICE_BAND;
+        }
+        boolean failsPriceTest = isShortSale
+                && book.shortSales.isInEffect()
+                && (request.price == 0
+                        || BookSide.isCrossedBy(Book.getSide(book.getAddress(), Request.BUY), request.price));
+        return failsPriceTest ? Reason.SHORT_SALE_PRICE : Reason.NONE;
     }
 
     /** Returns whether {@link #checkPreview} can refuse an order with {@code flags}. */

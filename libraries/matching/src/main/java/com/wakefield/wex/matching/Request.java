@@ -10,6 +10,7 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.attribute.AttributeDecoder;
 import com.wakefield.wex.protocol.attribute.Attributes;
+import com.wakefield.wex.protocol.attribute.ShortSale;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.BooleanType;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
@@ -85,6 +86,11 @@ public final class Request {
             return quantity;
         }
         return hasAttributes ? Math.max(0, getAttributes().getMinQuantity()) : 0;
+    }
+
+    /** Returns false for an exempt one. */
+    boolean isShortSale() {
+        return hasAttributes && getAttributes().getShortSale() == ShortSale.SHORT;
     }
 
     public boolean isListed() {

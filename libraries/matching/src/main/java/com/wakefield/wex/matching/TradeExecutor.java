@@ -6,6 +6,7 @@ import com.wakefield.wex.matching.book.Order;
 import com.wakefield.wex.matching.book.OrderList;
 import com.wakefield.wex.matching.book.OrderQueue;
 import com.wakefield.wex.matching.book.RecordPool;
+import com.wakefield.wex.matching.volatility.ShortSaleControl;
 import com.wakefield.wex.protocol.codec.Liquidity;
 
 /** Executes a trade: updates both orders and the symbol's counters, and emits the reports and the book event. */
@@ -14,12 +15,14 @@ public final class TradeExecutor {
     private final RecordPool orders;
     private final ReportWriter reports;
     private final BookEventPublisher bookEvents;
+    private final ShortSaleControl shortSales;
 
     TradeExecutor(MarketState state, ReportWriter reports, BookEventPublisher bookEvents) {
         this.state = state;
         this.orders = state.orders;
         this.reports = reports;
         this.bookEvents = bookEvents;
+        shortSales = new ShortSaleControl(state, reports, bookEvents);
     }
 
     /** Trades {@code incoming} with the first order or slice of {@code level}, the best of {@code restingSide}. */
@@ -42,12 +45,14 @@ public final class TradeExecutor {
         Order.setFilledQuantity(resting, Order.getFilledQuantity(resting) + quantity);
         Order.setOpenQuantity(incoming, Order.getOpenQuantity(incoming) - quantity);
         Order.setFilledQuantity(incoming, Order.getFilledQuantity(incoming) + quantity);
-        state.books.get(Order.getListingIndex(resting)).recordTrade(price, quantity);
+        OrderBook orderBook = state.books.get(Order.getListingIndex(resting));
+        orderBook.recordTrade(price, quantity);
         Book.recordEvent(book, reports.getTimestampNs());
 
         reports.reportFilled(restingSession, book, resting, quantity, price, matchId, Liquidity.ADDED, session);
         reports.reportFilled(session, book, incoming, quantity, price, matchId, Liquidity.REMOVED, restingSession);
         bookEvents.publishExecution(record, quantity, matchId);
+        shortSales.onTrade(orderBook, price);
         if (record != resting) {
             renewSlice(resting);
         }
@@ -66,6 +71,7 @@ public final class TradeExecutor {
         Book.recordEvent(book.getAddress(), reports.getTimestampNs());
         fillInAuction(book.getAddress(), buyHandle, quantity, price, buyer, seller);
         fillInAuction(book.getAddress(), sellHandle, quantity, price, seller, buyer);
+        shortSales.onTrade(book, price);
         return quantity;
     }
 

@@ -157,13 +157,18 @@ final class RandomJournal {
         return switch (random.nextInt(30)) {
             case 0 ->
                 new VolatilityRules(
-                                chooseValue(50, 5_000), chooseValue(0, 100), chooseValue(20, 500), chooseValue(1, 100))
+                                chooseValue(50, 5_000),
+                                chooseValue(0, 100),
+                                chooseValue(20, 500),
+                                chooseValue(1, 100),
+                                !occursOnceIn(4))
                         .encodeInput();
             case 1 -> ControlInputs.encodeReferencePrice(chooseSymbol(), choosePrice(Side.BUY));
             case 2, 3, 4 ->
                 ControlInputs.encodeSymbolRules(
                         chooseSymbol(), middlePrice, chooseValue(0, 0, 500), HaltReason.NONE, drawTier());
             case 5, 6 -> ControlInputs.encodeMarketHours(true);
+            case 7 -> ControlInputs.encodeShortSaleRestriction(random.nextInt(10 * symbolCount));
             default -> AuctionInputs.encodeTimer(timerNs);
         };
     }

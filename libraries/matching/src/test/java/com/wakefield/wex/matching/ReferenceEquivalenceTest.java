@@ -74,7 +74,7 @@ class ReferenceEquivalenceTest {
     }
 
     @Property(tries = 200, seed = "20270114", shrinking = ShrinkingMode.OFF)
-    void shouldReportTheSameBytesAsTheReferenceWithPriceBandsAndBreaks(@ForAll long seed) throws IOException {
+    void shouldReportTheSameBytesAsTheReferenceUnderMarketControls(@ForAll long seed) throws IOException {
         compareMarket(seed, RandomJournal::enableBands);
     }
 
@@ -249,6 +249,7 @@ class ReferenceEquivalenceTest {
                 assertThat(restored.computeImbalance(book))
                         .hasToString(reference.computeImbalance(expected).toString());
                 assertThat(book.getSymbolSequence()).isEqualTo(expected.getSymbolSequence());
+                assertThat(book.shortSales.isInEffect()).isEqualTo(expected.isShortSaleRestricted());
                 assertThat(book.getLowerBand()).isEqualTo(expected.getBand(Side.SELL));
                 assertThat(book.getUpperBand()).isEqualTo(expected.getBand(Side.BUY));
                 assertThat(book.getVolume()).isEqualTo(expected.getVolume());

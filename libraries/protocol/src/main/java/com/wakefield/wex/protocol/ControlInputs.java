@@ -16,6 +16,7 @@ import com.wakefield.wex.protocol.codec.PartitionRulesInputEncoder;
 import com.wakefield.wex.protocol.codec.RecoveryInputEncoder;
 import com.wakefield.wex.protocol.codec.ReferencePriceInputEncoder;
 import com.wakefield.wex.protocol.codec.SessionRulesInputEncoder;
+import com.wakefield.wex.protocol.codec.ShortSaleRestrictionInputEncoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputEncoder;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -39,6 +40,10 @@ public final class ControlInputs {
                         .collarBasisPoints(collarBasisPoints)
                         .haltReason((short) haltReason.getCode())
                         .luldTier((short) luldTier));
+    }
+
+    public static DirectBuffer encodeShortSaleRestriction(long symbol) {
+        return encodeInput(new ShortSaleRestrictionInputEncoder(), input -> input.symbol(symbol));
     }
 
     public static DirectBuffer encodeReferencePrice(long symbol, int referencePrice) {

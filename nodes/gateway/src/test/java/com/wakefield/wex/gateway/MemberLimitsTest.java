@@ -46,7 +46,8 @@ class MemberLimitsTest {
                     ClusterSettings.DEFAULTS.luldMeanSeconds(),
                     ClusterSettings.DEFAULTS.luldHoldSeconds(),
                     ClusterSettings.DEFAULTS.luldLimitStateSeconds(),
-                    ClusterSettings.DEFAULTS.luldPauseSeconds()),
+                    ClusterSettings.DEFAULTS.luldPauseSeconds(),
+                    false),
             MAX_BUFFERED_BYTES);
 
     private final TestMember otherMember = exchange.logIn(2);

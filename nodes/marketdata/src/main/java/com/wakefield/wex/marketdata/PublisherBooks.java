@@ -207,6 +207,7 @@ final class PublisherBooks implements BookSource {
         scratchBook.setHaltReason(book.getStatusReason());
         scratchBook.getImbalance().copyFrom(engine.computeImbalance(book));
         scratchBook.setBands(book.getLowerBand(), book.getUpperBand());
+        scratchBook.setShortSaleRestricted(book.shortSales.isInEffect());
         scratchBook.setStale(!current);
         scratchBook.getBids().clear();
         scratchBook.getAsks().clear();

@@ -239,6 +239,7 @@ final class MockPartition {
             book.setLastEvent(source.getSymbolSequence(), 0);
             book.setStatus(TradingStatus.of(source.getStatus()));
             book.setHaltReason(source.getHaltReason());
+            book.setShortSaleRestricted(source.isShortSaleRestricted());
             book.setBands(source.getBand(Side.SELL), source.getBand(Side.BUY));
             book.getImbalance().copyFrom(reference.computeImbalance(source));
             book.setTrades(

@@ -331,7 +331,8 @@ final class CommandService {
                     book.getReferencePrice(),
                     book.getLastOrReferencePrice(),
                     book.getCollarBasisPoints(),
-                    book.getLuldTier()));
+                    book.getLuldTier(),
+                    book.shortSales.isTriggeredToday()));
         }
         List<MarketOperations.SessionStatus> sessions = new ArrayList<>();
         for (int session : engine.getSessionsWithRules()) {

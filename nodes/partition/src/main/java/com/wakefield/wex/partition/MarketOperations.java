@@ -150,7 +150,8 @@ public final class MarketOperations {
             int referencePrice,
             int lastOrReferencePrice,
             int collarBasisPoints,
-            int luldTier) {}
+            int luldTier,
+            boolean restrictsNextDaysShortSales) {}
 
     /** The journaled rules of a trading session. */
     public record SessionStatus(int session, SessionRules rules) {}

@@ -22,8 +22,10 @@ import com.wakefield.wex.protocol.codec.PreOpenInputDecoder;
 import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
 import com.wakefield.wex.protocol.codec.ReferencePriceInputDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ShortSaleRestrictionInputDecoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.TimerInputDecoder;
+import com.wakefield.wex.protocol.codec.VolatilityRulesInputDecoder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -158,9 +160,11 @@ final class JournalDigester {
                 || input.getType() == DelistInputDecoder.TEMPLATE_ID
                 || input.getType() == PreOpenInputDecoder.TEMPLATE_ID
                 || input.getType() == AuctionStepInputDecoder.TEMPLATE_ID
+                || input.getType() == VolatilityRulesInputDecoder.TEMPLATE_ID
+                || input.getType() == ShortSaleRestrictionInputDecoder.TEMPLATE_ID
                 || input.getType() == TimerInputDecoder.TEMPLATE_ID
                 || input.getType() == RecoveryInputDecoder.TEMPLATE_ID) {
-            // A change of the status or of the bands is an event without a report.
+            // A change of the status, the bands or a restriction is an event without a report.
             changedFeeds.addAll(feeds.values());
         } else if (input.getType() == SymbolRulesInputDecoder.TEMPLATE_ID) {
             addChangedFeed(input.decode(new SymbolRulesInputDecoder()).symbol());

@@ -119,6 +119,9 @@ final class ExpectedResults {
         if (report.liquidity() == Liquidity.ADDED && Attributes.copyFrom(report).getDisplayQuantity() > 0) {
             RunLog.count("market: fill of a reserve order");
         }
+        if (report.reason() == Reason.SHORT_SALE_PRICE) {
+            RunLog.count("market: short sale rejected");
+        }
         if (exchange.findDeferredCancel() != null) {
             RunLog.count("auction: deferred cancel");
         }

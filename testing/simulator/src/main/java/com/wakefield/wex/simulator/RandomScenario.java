@@ -49,7 +49,8 @@ final class RandomScenario {
         Simulation simulation = new Simulation(seed);
         RunParameters drawn = RunParameters.draw(simulation.getRandom());
         // The sweep limit is also the size of an auction's steps.
-        RunParameters parameters = hasAuctions && seed % 2 == 0 ? drawn.withSetting("max_sweep_orders", "1") : drawn;
+        RunParameters limited = hasAuctions && seed % 2 == 0 ? drawn.withSetting("max_sweep_orders", "1") : drawn;
+        RunParameters parameters = hasAuctions ? limited.withSetting("short_sale_price_test", "true") : limited;
         log.capture(simulation, () -> {
             RunLog.trace("simulator", parameters);
             try (simulation) {

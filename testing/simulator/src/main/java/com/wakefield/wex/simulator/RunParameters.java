@@ -46,7 +46,8 @@ record RunParameters(
                         2,
                         1,
                         1,
-                        1),
+                        1,
+                        false),
                 new LogSizes(
                         Choices.pick(random, List.of(4096, 16_384, 65_536)),
                         MIN_CACHE_LENGTH,

@@ -45,6 +45,7 @@ class RandomScenarioTest {
                         "auction: deferred cancel",
                         "auction: continued after a failover",
                         "market: broken fill",
+                        "market: short sale rejected",
                         "market: fill of a reserve order",
                         "market: order stopped at a band",
                         "market: failover in a pause");

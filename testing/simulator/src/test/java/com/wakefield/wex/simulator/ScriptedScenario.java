@@ -76,7 +76,8 @@ abstract class ScriptedScenario {
                 ClusterSettings.DEFAULTS.luldMeanSeconds(),
                 ClusterSettings.DEFAULTS.luldHoldSeconds(),
                 ClusterSettings.DEFAULTS.luldLimitStateSeconds(),
-                ClusterSettings.DEFAULTS.luldPauseSeconds());
+                ClusterSettings.DEFAULTS.luldPauseSeconds(),
+                false);
         LogSizes logSizes = new LogSizes(16_384, RunParameters.MIN_CACHE_LENGTH);
         return new RunParameters(counts, settings, logSizes, 1, 2, 65_536, List.of(), false);
     }

@@ -35,7 +35,7 @@ class AuctionDayIT extends SystemTestBase {
     @Test
     void shouldRunEveryAuctionOfADayForQuickFixAndAnItchReader() throws IOException, ConfigError {
         createCluster("--publishers 1 --relays 1 --fix-shards 1 --sessions 6 --set reserved_orders=100000"
-                + " --set luld_limit_state_seconds=1 --set luld_pause_seconds=2");
+                + " --set luld_limit_state_seconds=1 --set luld_pause_seconds=2 --set short_sale_price_test=true");
         runWex("admin add-member --dir D " + MEMBER + " --accounts fix");
         runWex("admin pre-open --dir D");
         WexProcess load =
@@ -67,6 +67,7 @@ class AuctionDayIT extends SystemTestBase {
             listNewIssue();
             pauseAtABand(itch, itchEndpoint);
             tradeHiddenShares(itch, itchEndpoint);
+            restrictShortSales(itch, itchEndpoint);
             long brokenMatchId = breakTrade(buyer);
 
             sendBuy(buyer, "close", 30, TimeInForce.AT_THE_CLOSE);
@@ -147,6 +148,15 @@ class AuctionDayIT extends SystemTestBase {
         assertThat(runWex("book DARKCO --dir D")).contains(" 70").doesNotContain("870");
     }
 
+    private void restrictShortSales(ItchReader itch, Endpoint itchEndpoint) {
+        runWex("admin list-symbol --dir D FALLCO 10");
+        enterOrder("buy 200 FALLCO 9.00");
+        enterOrder("sell 100 FALLCO 9.00 --short-sale short");
+        startWex("order enter --dir D --session 6 sell 100 FALLCO 9.00 --short-sale short")
+                .expectFailure("short-sale-price");
+        waitForItchEvent(itch, itchEndpoint, "FALLCO", "short sales 1");
+    }
+
     private long breakTrade(QuickFixMember buyer) {
         sendBuy(buyer, "broken", 20, TimeInForce.DAY);
         WexProcess.waitUntil(
@@ -185,6 +195,7 @@ class AuctionDayIT extends SystemTestBase {
                 + LocalDate.parse(Integer.toString(tradingDay), DateTimeFormatter.BASIC_ISO_DATE)
                         .plusDays(1));
         assertThat(Files.readString(workingDirectory.resolve("D/symbols.csv"))).contains("OLDCO,9.80,");
+        assertThat(runWex("book FALLCO --dir D")).contains("short sales restricted");
     }
 
     private void enterOrder(String arguments) {

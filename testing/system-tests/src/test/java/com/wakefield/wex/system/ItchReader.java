@@ -227,6 +227,8 @@ final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable 
                     .formatted(decodeText(bands.stock), bands.lowerAuctionCollarPrice, bands.upperAuctionCollarPrice));
         } else if (message instanceof ITCH50.Trade trade) {
             auctionEvents.add("%s hidden trade %d@%d".formatted(decodeText(trade.stock), trade.shares, trade.price));
+        } else if (message instanceof ITCH50.RegSHORestriction restriction) {
+            auctionEvents.add("%s short sales %c".formatted(decodeText(restriction.stock), restriction.regSHOAction));
         } else if (message instanceof ITCH50.NOII imbalance) {
             auctionEvents.add("%s imbalance %c %d@%d %c%d"
                     .formatted(

@@ -21,6 +21,7 @@ public final class Book implements BookView {
     private static final int AUCTION_SHIFT = 8;
     private static final int AUCTION_MASK = 0b11;
     private static final int BANDS_BIT = 1 << 10;
+    private static final int SHORT_SALE_BIT = 1 << 11;
 
     private final long symbol;
     private final BookSide bids;
@@ -34,6 +35,7 @@ public final class Book implements BookView {
     private int lastTradeQuantity;
     private int lowerBand;
     private int upperBand;
+    private boolean isShortSaleRestricted;
     private TradingStatus status = TradingStatus.CLOSED;
     private HaltReason haltReason = HaltReason.NONE;
     private boolean stale;
@@ -129,16 +131,26 @@ public final class Book implements BookView {
         this.upperBand = upperBand;
     }
 
+    /** Returns whether a short sale must be priced above the best bid. */
+    public boolean isShortSaleRestricted() {
+        return isShortSaleRestricted;
+    }
+
+    public void setShortSaleRestricted(boolean isRestricted) {
+        isShortSaleRestricted = isRestricted;
+    }
+
     static boolean hasBands(long statusWord) {
         return (statusWord & BANDS_BIT) != 0;
     }
 
-    /** Returns the status, the halt's reason, the auction's type and whether there are bands, as on the wire. */
+    /** Returns the status, the halt's reason, the auction's type and the restrictions, as on the wire. */
     public int getStatusWord() {
         return status.getCode()
                 | (haltReason.getCode() << REASON_SHIFT)
                 | (imbalance.getType().getCode() << AUCTION_SHIFT)
-                | (upperBand == 0 ? 0 : BANDS_BIT);
+                | (upperBand == 0 ? 0 : BANDS_BIT)
+                | (isShortSaleRestricted ? SHORT_SALE_BIT : 0);
     }
 
     /** Reverses {@link #getStatusWord}, and clears the imbalance's other values and the bands. */
@@ -147,6 +159,7 @@ public final class Book implements BookView {
         haltReason = HaltReason.fromCode((word & ((1 << AUCTION_SHIFT) - 1)) >>> REASON_SHIFT);
         imbalance.set(AuctionType.fromCode((word >>> AUCTION_SHIFT) & AUCTION_MASK), 0, 0, 0);
         setBands(0, 0);
+        isShortSaleRestricted = (word & SHORT_SALE_BIT) != 0;
     }
 
     public void setHaltReason(HaltReason haltReason) {
@@ -237,6 +250,7 @@ public final class Book implements BookView {
         haltReason = source.haltReason;
         imbalance.copyFrom(source.imbalance);
         setBands(source.lowerBand, source.upperBand);
+        isShortSaleRestricted = source.isShortSaleRestricted;
         stale = source.isStale();
         return this;
     }
@@ -247,6 +261,7 @@ public final class Book implements BookView {
                 + " last " + lastTradeQuantity + "@" + Prices.format(lastTradePrice) + " volume " + volume
                 + " trades " + tradeCount + (haltReason == HaltReason.NONE ? "" : " " + haltReason)
                 + (upperBand == 0 ? "" : " bands " + Prices.format(lowerBand) + "-" + Prices.format(upperBand))
+                + (isShortSaleRestricted ? " short sales restricted" : "")
                 + (imbalance.getType() == AuctionType.NONE ? "" : " " + imbalance);
     }
 }

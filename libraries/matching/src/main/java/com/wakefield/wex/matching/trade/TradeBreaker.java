@@ -8,6 +8,7 @@ import com.wakefield.wex.matching.book.Book;
 import com.wakefield.wex.matching.book.Order;
 import com.wakefield.wex.matching.book.RecordPool;
 import com.wakefield.wex.matching.volatility.BandControl;
+import com.wakefield.wex.matching.volatility.ShortSaleControl;
 import com.wakefield.wex.protocol.codec.Liquidity;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.trade.TradeBreak;
@@ -17,12 +18,19 @@ import java.util.List;
 public final class TradeBreaker {
     private final MarketState state;
     private final BandControl bands;
+    private final ShortSaleControl shortSales;
     private final ReportWriter reports;
     private final BookEventPublisher bookEvents;
 
-    public TradeBreaker(MarketState state, BandControl bands, ReportWriter reports, BookEventPublisher bookEvents) {
+    public TradeBreaker(
+            MarketState state,
+            BandControl bands,
+            ShortSaleControl shortSales,
+            ReportWriter reports,
+            BookEventPublisher bookEvents) {
         this.state = state;
         this.bands = bands;
+        this.shortSales = shortSales;
         this.reports = reports;
         this.bookEvents = bookEvents;
     }
@@ -46,6 +54,7 @@ public final class TradeBreaker {
         } else {
             bookEvents.publishBreak(book, trade.matchId());
         }
+        shortSales.onTradeBroken(book, tradeBreak.tradeNumber(), trade.price());
         bands.onTradeBroken(book, tradeBreak.tradeNumber(), trade.price(), trade.quantity());
     }
 

@@ -111,6 +111,9 @@ final class DayAnnouncer {
                 target.writeTradingAction(book, tradingStates.charAt(index));
                 target.writeBands(book);
             }
+            if (book.shortSales.isInEffect()) {
+                target.writeShortSaleRestriction(book);
+            }
         }
     }
 

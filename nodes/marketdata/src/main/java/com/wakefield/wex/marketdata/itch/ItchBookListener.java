@@ -54,6 +54,11 @@ class ItchBookListener implements BookListener {
     }
 
     @Override
+    public void onShortSaleRestrictionChanged(OrderBook book) {
+        encoder.writeShortSaleRestriction(book);
+    }
+
+    @Override
     public void onImbalance(OrderBook book, Imbalance imbalance) {
         encoder.writeImbalance(book, imbalance);
     }

@@ -29,6 +29,7 @@ final class ItchEncoder {
     private static final int BROKEN_TRADE_LENGTH = 19;
     private static final int BANDS_LENGTH = 35;
     private static final int TRADE_LENGTH = 44;
+    private static final int SHORT_SALE_LENGTH = 20;
     private static final int IMBALANCE_LENGTH = 50;
     private static final int REASON_LENGTH = 4;
     private static final int CANCEL_LENGTH = 23;
@@ -55,7 +56,11 @@ final class ItchEncoder {
     static int getMaxSummaryLength(int symbolCount) {
         return SYSTEM_EVENT_CODE_COUNT * (SoupPackets.HEADER_LENGTH + SYSTEM_EVENT_LENGTH)
                 + symbolCount
-                        * (3 * SoupPackets.HEADER_LENGTH + DIRECTORY_LENGTH + TRADING_ACTION_LENGTH + BANDS_LENGTH);
+                        * (4 * SoupPackets.HEADER_LENGTH
+                                + DIRECTORY_LENGTH
+                                + TRADING_ACTION_LENGTH
+                                + BANDS_LENGTH
+                                + SHORT_SALE_LENGTH);
     }
 
     /** Sets the timestamp of the following messages. */
@@ -109,6 +114,12 @@ final class ItchEncoder {
                 .putInt(book.getUpperBand())
                 .putInt(book.getLowerBand())
                 .putInt(0); // extension count
+    }
+
+    void writeShortSaleRestriction(OrderBook book) {
+        char untriggeredAction = book.shortSales.isInEffect() ? '2' : '0';
+        putSymbol(startMessage('Y', SHORT_SALE_LENGTH, getLocate(book.getListingIndex())), book.getListingIndex())
+                .put((byte) (book.shortSales.isTriggeredToday() ? '1' : untriggeredAction));
     }
 
     void writeAdd(int listingIndex, long exchangeOrderId, Side side, int price, int quantity) {

@@ -82,6 +82,9 @@ public final class FeedJson {
             if (book.getHaltReason() != HaltReason.NONE) {
                 json.writeStringField("halt_reason", book.getHaltReason().name().toLowerCase(Locale.ROOT));
             }
+            if (book.isShortSaleRestricted()) {
+                json.writeBooleanField("short_sale_restricted", true);
+            }
             if (book.getUpperBand() != 0) {
                 json.writeStringField("lower_band", Prices.format(book.getLowerBand()));
                 json.writeStringField("upper_band", Prices.format(book.getUpperBand()));

@@ -1,7 +1,6 @@
 package com.wakefield.wex.checker.reference;
 
 import com.wakefield.wex.checker.history.BookDigest;
-import com.wakefield.wex.checker.reference.ReferenceSide.Position;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Prices;
@@ -28,7 +27,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -41,6 +39,7 @@ public final class ReferenceBook {
 
     final ReferenceTrades trades = new ReferenceTrades();
     final ReferenceVolatility volatility = new ReferenceVolatility(this);
+    final ReferenceShortSales shortSales = new ReferenceShortSales(this);
 
     private final long symbol;
     private final Reporter reporter;
@@ -77,6 +76,10 @@ public final class ReferenceBook {
     /** Returns the highest price that the bands allow a buy, or the lowest that they allow a sell, or 0. */
     public int getBand(Side side) {
         return volatility.getBand(side);
+    }
+
+    public boolean isShortSaleRestricted() {
+        return shortSales.isRestricted();
     }
 
     /** Returns the best displayed price, or 0. */
@@ -318,40 +321,16 @@ public final class ReferenceBook {
     }
 
     SweepPlan planSweep(ReferenceOrder incoming, int quantity, int sweepLimit) {
-        SweepPlan plan = new SweepPlan(quantity);
+        SweepPlan plan = new SweepPlan(quantity, sweepLimit);
         Integer nextPrice = getOppositeSide(incoming)
                 .visitPositions(
                         getAcceptedPrices(incoming)::test,
-                        (position, renewals) -> planPosition(plan, incoming, sweepLimit, position, renewals));
+                        (position, renewals) -> MassCancel.findCovering(position.order(), this, reporter) != null
+                                ? plan.addCoveredOrder(position.order())
+                                : plan.addPosition(position, findPrevention(position.order(), incoming), renewals));
         plan.stopsAtProtection = nextPrice != null && incoming.acceptsPrice(nextPrice);
         reporter.recordSweepDepth(plan.coveredOrders.size() + plan.otherOrders.size());
         return plan;
-    }
-
-    /** Returns whether {@code incoming} goes on after {@code position}. */
-    private boolean planPosition(
-            SweepPlan plan, ReferenceOrder incoming, int sweepLimit, Position position, Queue<Position> renewals) {
-        ReferenceOrder resting = position.order();
-        if (MassCancel.findCovering(resting, this, reporter) != null) {
-            plan.coveredOrders.add(resting);
-            return plan.coveredOrders.size() <= sweepLimit;
-        }
-        if (plan.otherOrders.size() >= sweepLimit) {
-            plan.stopsAtSweepLimit = true;
-            return false;
-        }
-        plan.otherOrders.add(resting);
-        SelfTradePrevention prevention = findPrevention(resting, incoming);
-        if (prevention != SelfTradePrevention.NONE) {
-            plan.meetsOwnOrder = true;
-            return prevention == SelfTradePrevention.CANCEL_OLDEST;
-        }
-        plan.addTrade(resting, position.quantity());
-        int nextQuantity = resting.getSliceQuantity(position.reserveQuantity());
-        if (nextQuantity > 0) {
-            renewals.add(new Position(resting, nextQuantity, position.reserveQuantity() - nextQuantity));
-        }
-        return plan.missingQuantity > 0;
     }
 
     private IntPredicate getAcceptedPrices(ReferenceOrder incoming) {
@@ -398,16 +377,7 @@ public final class ReferenceBook {
     /** Returns why {@code incoming} cannot trade {@code quantity} shares at once, or {@link Reason#NONE}. */
     private Reason findShortfallReason(ReferenceOrder incoming, int quantity) {
         SweepPlan plan = planSweep(incoming, quantity, reporter.rules.maxSweepOrders());
-        if (plan.missingQuantity == 0) {
-            return Reason.NONE;
-        }
-        if (plan.stopsAtSweepLimit) {
-            return Reason.SWEEP_LIMIT;
-        }
-        if (plan.meetsOwnOrder) {
-            return Reason.SELF_TRADE;
-        }
-        return plan.stopsAtProtection ? getStopReason(incoming) : Reason.UNFILLED_REMAINDER;
+        return plan.getShortfallReason(getStopReason(incoming));
     }
 
     private void matchOrder(ReferenceOrder incoming, IntPredicate acceptsPrice) {
@@ -509,6 +479,7 @@ public final class ReferenceBook {
                     .previousOrderId(fill.reportSequence());
             reporter.sendReport(Attributes.copyFrom(fill));
         }
+        shortSales.onBreak(fills.get(0).matchId());
         volatility.onBreak(fills.get(0).matchId());
     }
 
@@ -516,6 +487,7 @@ public final class ReferenceBook {
     private long recordTrade(int price, int quantity) {
         long matchId = reporter.assignMatchId();
         trades.addTrade(matchId, price, quantity);
+        shortSales.onTrade(matchId, price);
         volatility.onTrade(matchId, price, quantity);
         symbolSequence++;
         return matchId;

@@ -11,6 +11,7 @@ import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.attribute.AttributeDecoder;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.attribute.ShortSale;
 import com.wakefield.wex.protocol.auction.Imbalance;
 import com.wakefield.wex.protocol.codec.Action;
@@ -237,6 +238,12 @@ public final class ReferenceExchange implements InputHandler {
         boolean isDayLimit = timeInForce == TimeInForce.DAY && request.price() != 0;
         if (reason == Reason.NONE && isDayLimit && !book.volatility.allowsPrice(side, request.price())) {
             reason = Reason.PRICE_BAND;
+        }
+        Attributes orderAttributes = request.action() == Action.ENTER
+                ? attributes
+                : book.getOrder(input.session(), request.firstOrderId()).attributes;
+        if (reason == Reason.NONE && !book.shortSales.allowsOrder(orderAttributes, request.price())) {
+            reason = Reason.SHORT_SALE_PRICE;
         }
         if (reason == Reason.NONE && book.volatility.findOrderThroughBand().isPresent()) {
             refuseRequest(input, ReportType.BUSY, Reason.NONE);

@@ -34,6 +34,7 @@ import com.wakefield.wex.protocol.codec.ReferencePriceInputDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.SessionRulesInputDecoder;
+import com.wakefield.wex.protocol.codec.ShortSaleRestrictionInputDecoder;
 import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.TimerInputDecoder;
@@ -88,6 +89,7 @@ final class ReferenceMarket {
                         .ifPresent(book -> {
                             book.trades.setReferencePrice(change.referencePrice());
                             book.volatility.restartBands();
+                            book.shortSales.onReferencePrice();
                         }));
         addHandler(new SessionRulesInputDecoder(), this::setSessionRules);
         addHandler(new MemberNameInputDecoder(), name -> addSession(name.session()).memberName = name.member());
@@ -104,7 +106,14 @@ final class ReferenceMarket {
         addHandler(new HaltInputDecoder(), this::applyHalt);
         addHandler(new AuctionRulesInputDecoder(), rules -> auctions.rules = AuctionRules.decode(rules));
         addHandler(new TimerInputDecoder(), timer -> advanceTime(timer.timeNs()));
-        addHandler(new VolatilityRulesInputDecoder(), rules -> volatilityRules = VolatilityRules.decode(rules));
+        addHandler(new VolatilityRulesInputDecoder(), rules -> {
+            volatilityRules = VolatilityRules.decode(rules);
+            books.forEach(book -> book.shortSales.setEnabled(volatilityRules.testsShortSales()));
+        });
+        addHandler(
+                new ShortSaleRestrictionInputDecoder(),
+                restriction -> Optional.ofNullable(booksBySymbol.get(restriction.symbol()))
+                        .ifPresent(book -> book.shortSales.continueFromPreviousDay()));
         addHandler(new AuctionStepInputDecoder(), unused -> {
             auctions.runStep();
             cancelOrdersThroughBands();
@@ -211,6 +220,7 @@ final class ReferenceMarket {
             ReferenceBook book = new ReferenceBook(symbol, referencePrice, getStatus(symbol), reporter);
             auctions.updateStatus(book);
             book.volatility.setTier(luldTier);
+            book.shortSales.setEnabled(volatilityRules.testsShortSales());
             book.resetSequence();
             book.moveSequence(reporter.rules.version() >= 3 ? lastRecoveryNumber : 0);
             books.add(book);
