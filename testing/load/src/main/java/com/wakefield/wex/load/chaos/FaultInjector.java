@@ -16,6 +16,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
 
@@ -109,7 +110,8 @@ final class FaultInjector {
     /** Pauses {@code nodes} for about half of the time, in steps that are too short for a failover. */
     void slowDownNodes(List<NodeConfig> nodes, long durationMs) throws IOException, InterruptedException {
         recordFaults(Fault.Type.PAUSE, nodes);
-        for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 2 * SHORT_PAUSE_MS) {
+        long startNs = System.nanoTime();
+        while (System.nanoTime() - startNs < TimeUnit.MILLISECONDS.toNanos(durationMs)) {
             cluster.setPaused(nodes, true);
             Thread.sleep(SHORT_PAUSE_MS);
             cluster.setPaused(nodes, false);
