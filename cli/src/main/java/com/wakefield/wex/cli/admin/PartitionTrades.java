@@ -76,7 +76,7 @@ final class PartitionTrades implements ReportListener {
             Duration timeout,
             ReportListener listener) {
         if (status.tradeReportCount() != TradeLog.NOT_RECORDED) {
-            new RemoteTrades(status, operator, timeout, listener)
+            new RemoteTrades(status, operator, config.clusterSecret(), timeout, listener)
                     .readReports(RemoteJournal.listSources(config, replica));
             return;
         }

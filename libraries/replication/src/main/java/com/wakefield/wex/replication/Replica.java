@@ -2,6 +2,7 @@ package com.wakefield.wex.replication;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.ReplicaStatusEncoder;
 import com.wakefield.wex.protocol.codec.SnapshotRequestDecoder;
@@ -207,6 +208,11 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
 
     public void sendSnapshotChunk(Connection connection, SnapshotRequestDecoder request) {
         protocol.sendSnapshotChunk(connection, request);
+    }
+
+    /** Answers a follower's {@code RepairRequest} like a peer's. */
+    public void sendRecords(Connection connection, Frame request) {
+        protocol.getLogMaintainer().onFrame(connection, request);
     }
 
     public OutputLog getOutputLog() {

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.ClusterDay;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -43,11 +46,25 @@ class LongDayIT extends SystemTestBase {
                 .hasSizeGreaterThan(500)
                 .isEqualTo(expectedMatchIds);
 
+        assertExportFromAnotherReplica(tradingDay, rows);
+
         runWex("admin next-day --dir D " + ClusterDay.parseDate(tradingDay).plusDays(1));
         String pastDayCommand = "order reports --dir D/days/" + tradingDay + " --session 1";
         assertThat(runWex(pastDayCommand)).isEqualTo(firstReports);
         deleteOutputLogs(workingDirectory.resolve("D/data/" + tradingDay));
         assertThat(runWex(pastDayCommand)).isEqualTo(firstReports);
+    }
+
+    private void assertExportFromAnotherReplica(int tradingDay, List<String> expectedRows) throws IOException {
+        Path outputLog = Path.of(waitForPrimary().get("data_dir").asText()).resolve("output-0000000000000000.log");
+        try (FileChannel file = FileChannel.open(outputLog, StandardOpenOption.WRITE)) {
+            file.write(ByteBuffer.allocate((int) file.size() / 2), file.size() / 4);
+        }
+        Files.delete(workingDirectory.resolve("D/days/" + tradingDay + "/trades.count"));
+
+        assertThat(workingDirectory.resolve(runWex("admin close --dir D").strip()))
+                .content()
+                .isEqualTo(String.join("\n", expectedRows) + "\n");
     }
 
     private static void deleteOutputLogs(Path directory) throws IOException {

@@ -10,6 +10,7 @@ import com.wakefield.wex.protocol.codec.JournalInfoEncoder;
 import com.wakefield.wex.protocol.codec.JournalQueryDecoder;
 import com.wakefield.wex.protocol.codec.LinkProbeDecoder;
 import com.wakefield.wex.protocol.codec.LinkProbeReplyEncoder;
+import com.wakefield.wex.protocol.codec.RepairRequestDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.SavedEntriesEncoder;
 import com.wakefield.wex.protocol.codec.SnapshotRequestDecoder;
@@ -147,6 +148,7 @@ public final class FollowerServer {
                 case LinkProbeDecoder.TEMPLATE_ID -> LinkProber.answerProbe(loop, connection, probeReplyEncoder);
                 case EnableCompressionDecoder.TEMPLATE_ID -> compressed = true;
                 case JournalQueryDecoder.TEMPLATE_ID -> sendJournalInfo();
+                case RepairRequestDecoder.TEMPLATE_ID -> replica.sendRecords(connection, frame);
                 case SnapshotRequestDecoder.TEMPLATE_ID ->
                     replica.sendSnapshotChunk(connection, frame.decode(new SnapshotRequestDecoder()));
                 default -> throw frame.createUnexpectedTypeException();
