@@ -7,9 +7,9 @@ Status: fixed.
 **Cause.** The reader needs over half of the second for its unread updates and one image of its books, and paused relays send nothing.
 This is the part of [bug 124](124-late-books-in-a-surge.md) that its fix left. That file has the smaller credit windows that were tried.
 
-**Fix.** Books are a third shorter, a slow reader of datagrams has 170 ms of unread updates instead of 280, and a confirmation now clears the marks of a silence, which used to cost another image of every book.
-The longest catch-ups after pauses of 0, 600 and 700 ms are 289, 939 and 1,043 ms. [feed-datagrams.md](../feed-datagrams.md) has each change's gain.
+**Fix.** Books are a third shorter, a slow reader of datagrams is sent them at its own rate, and a confirmation now clears the marks of a silence, which used to cost another image of every book.
+[feed-datagrams.md](../feed-datagrams.md) has each change's gain.
 
 **Test.** `SlowReaderCatchUpTest.shouldCatchUpWithinTheLimitIfAllRelaysPauseFor600Ms` and `shouldCatchUpWithin1400MsIfAllRelaysPauseFor700Ms`.
 
-**Cost.** A slow reader acknowledges up to ten times a second.
+**Cost.** A tenth of a slow reader's rate stays unused.

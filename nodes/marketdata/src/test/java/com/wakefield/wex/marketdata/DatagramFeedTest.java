@@ -60,6 +60,39 @@ class DatagramFeedTest {
     }
 
     @Test
+    void shouldPaceASlowReaderWithAFewAcknowledgementsAndStopWhenItIsFastAgain() {
+        VerifyingSubscriber subscriber = subscribeWithDatagrams(10, 100);
+        subscriber.process.setReadCostNsPerByte(200_000);
+        feed.tradeFor(4_000);
+        datagrams.clear();
+
+        feed.tradeFor(10_000);
+        assertThat(getDatagramsFrom(SUBSCRIBER)).hasSizeLessThanOrEqualTo(40);
+        assertThat(getDatagramsFrom(RELAY).stream()
+                        .mapToInt(datagram -> datagram.bytes().length)
+                        .sum())
+                .isBetween(40_000, 52_000);
+
+        subscriber.process.setReadCostNsPerByte(0);
+        feed.tradeFor(3_000);
+        int updateCount = subscriber.updateCount;
+        feed.tradeFor(1_000);
+        assertThat(subscriber.updateCount - updateCount).isGreaterThanOrEqualTo(99);
+    }
+
+    @Test
+    void shouldKeepTheIntervalOfADistantSubscriber() {
+        changeLinks(link -> link.setFixedDelayNs(MILLISECONDS.toNanos(40)));
+        VerifyingSubscriber subscriber = subscribeWithDatagrams(10, 100);
+        feed.tradeFor(4_000);
+        int updateCount = subscriber.updateCount;
+
+        feed.tradeFor(5_000);
+
+        assertThat(subscriber.updateCount - updateCount).isGreaterThanOrEqualTo(490);
+    }
+
+    @Test
     void shouldKeepTheConnectionWhileOnlyDatagramsFlow() {
         VerifyingSubscriber subscriber = subscribeWithDatagrams(1, 100);
 

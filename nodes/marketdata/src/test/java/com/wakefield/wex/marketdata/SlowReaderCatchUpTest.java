@@ -23,6 +23,11 @@ class SlowReaderCatchUpTest {
     /** Short reads delay each pong until the bytes before its ping have been charged. */
     private static final int MAX_READ_BYTES = 50;
 
+    @Test
+    void shouldCatchUpWithin450MsWithoutAPause() {
+        assertCatchUpWithinLimit(0, 450);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 250})
     void shouldCatchUpWithinTheLimitIfAllRelaysPauseBriefly(int pauseMs) {

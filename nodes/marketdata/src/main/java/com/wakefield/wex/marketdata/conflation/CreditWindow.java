@@ -1,5 +1,7 @@
 package com.wakefield.wex.marketdata.conflation;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Limits a subscriber's unread bytes to about 280 ms of its own read rate, so that socket buffers never hold old books.
  * No fixed window could do that: it would either delay a slow reader or throttle a fast one.
@@ -17,20 +19,21 @@ public final class CreditWindow {
     /** After a failover a relay needs an image of every book, which takes many round trips from the minimum. */
     private static final int INITIAL_RELAY_BYTES = 256 * 1024;
 
-    private static final int MIN_DATAGRAM_BYTES = 512;
-
     /** With the overdraft, this fits a default UDP receive buffer, and the 64 datagrams of an acknowledgement. */
     private static final int MAX_DATAGRAM_BYTES = 48 * 1024;
 
     private static final double DECAY_TIME_NS = 200e6;
 
-    /** About 170 ms of unread updates, which keeps a reader busy that reads ten times a second. */
-    private static final double DATAGRAM_DECAY_TIME_NS = 120e6;
+    /** While a {@link ReadRatePacer} limits the backlog, the window only stops the updates of a stalled reader. */
+    private static final double PACED_DECAY_TIME_NS = 600e6;
 
     private static final double NO_BACKLOG_DECAY_TIME_NS = 280e6;
 
     /** A ping that takes longer to be echoed has waited behind unread updates. */
     private static final long BACKLOG_ROUND_TRIP_NS = 50_000_000;
+
+    /** A slow reader's pongs can be prompt for a while, if it happens to read just after each round. */
+    private static final long PACING_DURATION_NS = 2_000_000_000;
 
     private final double noBacklogDecayTimeNs;
     private int windowBytes = MIN_BYTES;
@@ -44,6 +47,14 @@ public final class CreditWindow {
     private boolean wasBacklogged;
     private boolean usesDatagrams;
 
+    /** Null over TCP, and for intervals whose rounds are too far apart to keep a reader busy. */
+    private @Nullable ReadRatePacer pacer;
+
+    /** The pacer, while the reader is slow. */
+    private @Nullable ReadRatePacer activePacer;
+
+    private long pacingEndNs = Long.MIN_VALUE;
+
     /** Creates the window of a child relay. */
     public CreditWindow() {
         this(0);
@@ -56,15 +67,23 @@ public final class CreditWindow {
     }
 
     public boolean hasCredit() {
-        return sentPosition - acknowledgedPosition < (allowsOverdraft() ? windowBytes * 3 / 2 : windowBytes);
+        return sentPosition - acknowledgedPosition < (allowsOverdraft() ? windowBytes * 3 / 2 : windowBytes)
+                && (activePacer == null || activePacer.hasCredit());
     }
 
     public void consumeCredit(int length) {
         sentPosition += length;
+        if (activePacer != null) {
+            activePacer.consumeCredit(length);
+        }
     }
 
     public boolean isPingDue() {
-        return sentPosition - pingPosition >= (backlogged ? windowBytes / 2 : windowBytes * 5 / 6);
+        if (activePacer != null && sentPosition > pingPosition && activePacer.isPingDue(lastPingNs)) {
+            return true;
+        }
+        return sentPosition - pingPosition
+                >= (backlogged && activePacer == null ? windowBytes / 2 : windowBytes * 5 / 6);
     }
 
     /** Returns the position to send in a ping. */
@@ -74,9 +93,27 @@ public final class CreditWindow {
         return pingPosition;
     }
 
-    void setUsesDatagrams(boolean usesDatagrams) {
+    void setUsesDatagrams(boolean usesDatagrams, @Nullable ReadRatePacer pacer) {
         this.usesDatagrams = usesDatagrams;
         windowBytes = Math.min(windowBytes, getMaxBytes());
+        this.pacer = pacer;
+        activePacer = null;
+    }
+
+    /** Adds the credit that a paced reader has earned by {@code nowNs}. */
+    void advanceTo(long nowNs) {
+        if (activePacer != null) {
+            activePacer.advanceTo(nowNs);
+        }
+    }
+
+    boolean isPaced() {
+        return activePacer != null;
+    }
+
+    /** Returns whether credit will return with time, without a pong. */
+    boolean isWaitingForPacer() {
+        return activePacer != null && !activePacer.hasCredit();
     }
 
     /** Returns whether a subscriber that answers promptly has not answered, so that a datagram is probably lost. */
@@ -99,21 +136,33 @@ public final class CreditWindow {
         if (position > acknowledgedPosition && position <= pingPosition) {
             wasBacklogged = backlogged;
             backlogged = position < pingPosition || nowNs - lastPingNs > BACKLOG_ROUND_TRIP_NS;
-            double decayTimeNs =
-                    backlogged ? (usesDatagrams ? DATAGRAM_DECAY_TIME_NS : DECAY_TIME_NS) : noBacklogDecayTimeNs;
-            long decayedBytes = (long) (windowBytes * StrictMath.exp((lastPongNs - nowNs) / decayTimeNs));
-            windowBytes = (int) Math.max(
-                    usesDatagrams ? MIN_DATAGRAM_BYTES : MIN_BYTES,
-                    Math.min(getMaxBytes(), decayedBytes + position - acknowledgedPosition));
-            acknowledgedPosition = position;
             lastPongIntervalNs = nowNs - lastPongNs;
+            updatePacer(position, nowNs);
+            double unpacedDecayTimeNs = backlogged ? DECAY_TIME_NS : noBacklogDecayTimeNs;
+            double decayTimeNs = activePacer == null ? unpacedDecayTimeNs : PACED_DECAY_TIME_NS;
+            long decayedBytes = (long) (windowBytes * StrictMath.exp((lastPongNs - nowNs) / decayTimeNs));
+            windowBytes =
+                    (int) Math.max(MIN_BYTES, Math.min(getMaxBytes(), decayedBytes + position - acknowledgedPosition));
+            acknowledgedPosition = position;
             lastPongNs = nowNs;
         }
     }
 
+    private void updatePacer(long position, long nowNs) {
+        if (pacer == null) {
+            return;
+        }
+        long roundTripNs = position == pingPosition ? nowNs - lastPingNs : Long.MAX_VALUE;
+        pacer.onPong(position - acknowledgedPosition, lastPongIntervalNs, sentPosition - position, roundTripNs, nowNs);
+        if (isReadingSlowly() || (backlogged && activePacer != null)) {
+            pacingEndNs = nowNs + PACING_DURATION_NS;
+        }
+        activePacer = nowNs < pacingEndNs ? pacer : null;
+    }
+
     /** Half a window more keeps the updates flowing until a lost ping or pong has been repeated. */
     private boolean allowsOverdraft() {
-        return usesDatagrams && !backlogged && !wasBacklogged;
+        return usesDatagrams && activePacer == null && !backlogged && !wasBacklogged;
     }
 
     private int getMaxBytes() {

@@ -101,8 +101,10 @@ public final class SubscriberSession {
         window.onPong(position, loop.getNowNs());
         if (defersBacklog
                 && !imageScanDue
-                && window.isReadingSlowly()
-                && (!window.isNearlyDrained() || conflator.getScheduler().isBehind())) {
+                && (window.isPaced()
+                        || (window.isReadingSlowly()
+                                && (!window.isNearlyDrained()
+                                        || conflator.getScheduler().isBehind())))) {
             // The next round's write can do for both, and usually comes before the subscriber runs out of updates.
             conflator.getScheduler().scheduleRounds();
         } else {
@@ -111,15 +113,15 @@ public final class SubscriberSession {
     }
 
     /** Sends the updates to {@code datagramSink} from now on. */
-    public void startDatagrams(UpdateSink datagramSink) {
+    public void startDatagrams(UpdateSink datagramSink, long roundTripNs) {
         sink = datagramSink;
-        window.setUsesDatagrams(true);
+        window.setUsesDatagrams(true, defersBacklog ? new ReadRatePacer(intervalMs, roundTripNs) : null);
     }
 
     /** Returns to the connection, and sends the unacknowledged books again. */
     public void stopDatagrams() {
         sink = connectionSink;
-        window.setUsesDatagrams(false);
+        window.setUsesDatagrams(false, null);
         lossDelayMs = 0;
         acknowledgeDatagrams(Long.MAX_VALUE, 0);
         sendPing();
@@ -314,6 +316,7 @@ public final class SubscriberSession {
     private void continueRound() {
         sourceConfirmedNs = conflator.refreshConfirmedNs();
         hasSentBook = false;
+        window.advanceTo(loop.getNowNs());
         // A pong can shrink the window below the bytes that no ping follows yet.
         sendPingIfDue();
         if (imageScanDue) {
@@ -324,6 +327,9 @@ public final class SubscriberSession {
             sendChangedBooks();
         }
         echo.continuePass(sourceConfirmedNs, unvisitedCount - roundRemainingCount);
+        if (window.isWaitingForPacer()) {
+            conflator.getScheduler().scheduleRounds();
+        }
         // Without a book, the confirmation waits for the heartbeat's packet.
         if (hasSentBook && echo.hasNewConfirmation() && !awaitsRepair) {
             sink.sendConfirmation(echo.takeConfirmation());

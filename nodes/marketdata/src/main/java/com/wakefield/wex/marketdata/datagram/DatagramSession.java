@@ -137,8 +137,7 @@ public final class DatagramSession implements UpdateSink {
         }
         started = true;
         lastAckNs = loop.getNowNs();
-        lastPingNs = loop.getNowNs();
-        subscriber.startDatagrams(this);
+        subscriber.startDatagrams(this, loop.getNowNs() - lastPingNs);
     }
 
     /** Ends this session, and moves the updates back to the connection. */
@@ -220,6 +219,7 @@ public final class DatagramSession implements UpdateSink {
         }
         address = source;
         token = loop.getRandom().nextLong();
+        lastPingNs = loop.getNowNs();
         server.sendChallenge(token, source, key);
         return true;
     }
@@ -274,7 +274,9 @@ public final class DatagramSession implements UpdateSink {
     }
 
     private void sendDatagram() {
-        if (sequence - lastPingSequence >= MAX_DATAGRAMS_PER_PING
+        // A ping is the datagram's last message, so its position must include the books that were added since.
+        if (pingPosition != NONE
+                || sequence - lastPingSequence >= MAX_DATAGRAMS_PER_PING
                 || loop.getNowNs() - lastPingNs >= MAX_PING_INTERVAL_NS) {
             subscriber.sendPing();
         }
