@@ -1,5 +1,6 @@
 package com.wakefield.wex.marketdata.websocket;
 
+import static java.nio.ByteOrder.BIG_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.wakefield.wex.marketdata.conflation.FeedLimits;
@@ -31,6 +32,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,10 +50,17 @@ final class WebSocketConnection implements ByteConnection.Handler {
 
     private static final long NO_POSITION = -1;
 
+    // The header of an unmasked, unfragmented frame; see RFC 6455 section 5.2.
+    private static final byte FINAL_TEXT_FRAME = (byte) 0x81;
+    private static final byte FINAL_PING_FRAME = (byte) 0x89;
+    private static final int MAX_SHORT_LENGTH = 125;
+    private static final byte EXTENDED_LENGTH_MARKER = 126;
+
     private final EventLoop loop;
     private final Listener listener;
     private final ByteConnection connection;
     private final OutputBuffer sharedOutput;
+    private final boolean usesTls;
     private final Timer flushTimer;
     private final WebSocketCodec codec = new WebSocketCodec();
     private final EmbeddedChannel channel = codec.getChannel();
@@ -80,13 +90,14 @@ final class WebSocketConnection implements ByteConnection.Handler {
         void onClose();
     }
 
-    /** {@code sharedOutput} is empty between calls, so that all connections of {@code loop} can use the same one. */
+    /** {@code sharedOutput} is empty after each flush, so that all connections of {@code loop} can use the same one. */
     WebSocketConnection(
             EventLoop loop, Socket socket, @Nullable TlsServer tls, OutputBuffer sharedOutput, Listener listener) {
         this.loop = loop;
         this.listener = listener;
         this.connection = new ByteConnection(socket, this);
         this.sharedOutput = sharedOutput;
+        this.usesTls = tls != null;
         this.flushTimer = loop.createTimer(this::flushOutput);
         if (tls != null) {
             Executor executor = tls.scheduler().createExecutor(() -> isClosed, this::onTlsTaskEnd);
@@ -99,27 +110,38 @@ final class WebSocketConnection implements ByteConnection.Handler {
         remainingInputBytes = Long.MAX_VALUE;
     }
 
-    /** Sends a text message. {@code text} is copied before this returns. */
-    void sendText(byte[] text, int offset, int length) {
-        sendMessage(new TextWebSocketFrame(Unpooled.copiedBuffer(text, offset, length)));
-    }
-
     void sendText(byte[] text) {
-        sendText(text, 0, text.length);
+        moveAppendedFramesToCodec();
+        sendMessage(new TextWebSocketFrame(Unpooled.copiedBuffer(text)));
     }
 
-    void sendPing(long position) {
+    /**
+     * Adds a text message of less than 64 KiB, without the allocations of the codec. Call {@link #flush} before any
+     * other connection is used.
+     */
+    void appendText(DirectBuffer text) {
+        sharedOutput.getBuffer().putBytes(appendFrame(FINAL_TEXT_FRAME, text.capacity()), text, 0, text.capacity());
+    }
+
+    /** Like {@link #appendText}. */
+    void appendPing(long position) {
         if (unansweredPings != null) {
             unansweredPings.add(position);
         }
-        sendMessage(new PingWebSocketFrame(Unpooled.copyLong(position)));
+        sharedOutput.getBuffer().putLong(appendFrame(FINAL_PING_FRAME, Long.BYTES), position, BIG_ENDIAN);
     }
 
     /** Writes the messages now instead of in the next iteration. They share a TLS record and a write. */
     void flush() {
+        if (usesTls || flushTimer.isScheduled()) {
+            moveAppendedFramesToCodec();
+        }
         if (flushTimer.isScheduled()) {
             flushTimer.cancel();
             flushOutput();
+        } else if (sharedOutput.getPendingBytes() > 0) {
+            connection.sendBytes(sharedOutput);
+            checkPendingBytes();
         }
     }
 
@@ -274,6 +296,30 @@ final class WebSocketConnection implements ByteConnection.Handler {
         }
     }
 
+    /** Returns the offset of the frame's payload in {@link #sharedOutput}. */
+    private int appendFrame(byte firstByte, int payloadLength) {
+        boolean isShort = payloadLength <= MAX_SHORT_LENGTH;
+        int headerLength = isShort ? 2 : 2 + Short.BYTES;
+        int offset = sharedOutput.claim(headerLength + payloadLength);
+        MutableDirectBuffer buffer = sharedOutput.getBuffer();
+        buffer.putByte(offset, firstByte);
+        buffer.putByte(offset + 1, isShort ? (byte) payloadLength : EXTENDED_LENGTH_MARKER);
+        if (!isShort) {
+            buffer.putShort(offset + 2, (short) payloadLength, BIG_ENDIAN);
+        }
+        return offset + headerLength;
+    }
+
+    /** The frame encoder passes bytes through, so they are encrypted and stay in order with its other output. */
+    private void moveAppendedFramesToCodec() {
+        if (sharedOutput.getPendingBytes() > 0) {
+            byte[] frames = new byte[sharedOutput.getPendingBytes()];
+            sharedOutput.getBuffer().getBytes(sharedOutput.getStartOffset(), frames);
+            sharedOutput.clear();
+            sendMessage(Unpooled.wrappedBuffer(frames));
+        }
+    }
+
     private void closeWith(Object lastMessage) {
         sendMessage(lastMessage);
         writeOutput();
@@ -298,6 +344,10 @@ final class WebSocketConnection implements ByteConnection.Handler {
 
     private void flushOutput() {
         writeOutput();
+        checkPendingBytes();
+    }
+
+    private void checkPendingBytes() {
         if (connection.getPendingBytes() > FeedLimits.MAX_PENDING_BYTES) {
             connection.close();
         } else if (connection.getPendingBytes() > 0) {

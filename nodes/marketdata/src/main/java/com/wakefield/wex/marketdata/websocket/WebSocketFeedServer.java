@@ -236,20 +236,20 @@ public final class WebSocketFeedServer {
 
         @Override
         public void sendBook(DirectBuffer json, long changedSinceNs) {
-            connection.sendText(json.byteArray(), json.wrapAdjustment(), json.capacity());
+            connection.appendText(json);
             sentSinceCheck = true;
         }
 
         @Override
         public void sendConfirmation(long timeNs) {
-            connection.sendText(
-                    FeedJson.encodeConfirmation(timeNs, requireNonNull(session).getExtraIntervalMs()));
+            connection.appendText(new UnsafeBuffer(
+                    FeedJson.encodeConfirmation(timeNs, requireNonNull(session).getExtraIntervalMs())));
         }
 
         @Override
         public void sendPing(long position) {
             lastPingPosition = position;
-            connection.sendPing(position);
+            connection.appendPing(position);
         }
 
         @Override
@@ -320,7 +320,8 @@ public final class WebSocketFeedServer {
         }
 
         private void repeatPing() {
-            connection.sendPing(lastPingPosition);
+            connection.appendPing(lastPingPosition);
+            connection.flush();
         }
 
         private void repeatPingWithoutCredit() {
