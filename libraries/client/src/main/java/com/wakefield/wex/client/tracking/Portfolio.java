@@ -60,7 +60,10 @@ final class Portfolio {
                 applyEvent(report);
                 positionsBySymbol.addAndGet(report.symbol(), getSignedQuantity(report));
             }
-            case BROKEN -> positionsBySymbol.addAndGet(report.symbol(), -getSignedQuantity(report));
+            case BROKEN -> {
+                applyEvent(report);
+                positionsBySymbol.addAndGet(report.symbol(), -getSignedQuantity(report));
+            }
             default -> {}
         }
     }
@@ -97,7 +100,7 @@ final class Portfolio {
             order = new TrackedOrder(event.session(), event.firstOrderId(), event.symbol(), event.side(), 0, 0);
             addOrder(order);
         }
-        // After a loss of reports, the stream can name an order that a void report has closed.
+        // A break can name a closed order, and so can any event after a void report has closed it.
         if (order != null) {
             order.applyEvent(event);
             if (order.getLeavesQuantity() == 0) {
