@@ -5,6 +5,7 @@ import com.wakefield.wex.cli.site.StandbyOptions;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.HostsFile;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.plan.SubscriberDemand;
 import com.wakefield.wex.launcher.ClusterOptions;
 import com.wakefield.wex.launcher.DirectoryOption;
 import java.nio.file.Path;
@@ -38,6 +39,19 @@ final class PlanCommand implements Runnable {
     private @Nullable Integer subscriberCount;
 
     @Option(
+            names = "--subscriber-protocol",
+            paramLabel = "udp|tcp|websocket",
+            description = "How the --subscribers get their books (default: udp, as the client library does).")
+    private SubscriberDemand.Protocol subscriberProtocol = SubscriberDemand.Protocol.UDP;
+
+    @Option(
+            names = "--subscriber-interval-ms",
+            paramLabel = "MS",
+            defaultValue = "100",
+            description = "The conflation interval of the --subscribers (default: ${DEFAULT-VALUE}).")
+    private int subscriberIntervalMs;
+
+    @Option(
             names = "--fix-daily-requests",
             paramLabel = "N",
             defaultValue = "350000",
@@ -57,8 +71,11 @@ final class PlanCommand implements Runnable {
     public void run() {
         List<String> hosts = HostsFile.read(hostsFile);
         standbyOptions.validateForNewCluster(hosts);
+        SubscriberDemand subscribers = subscriberCount == null
+                ? null
+                : new SubscriberDemand(subscriberCount, subscriberProtocol, subscriberIntervalMs);
         ClusterDirectory directory = clusterOptions.createDistributedCluster(
-                directoryOption.getPath(), hosts, subscriberCount, dailyFixRequestCount);
+                directoryOption.getPath(), hosts, subscribers, dailyFixRequestCount);
         printHosts(directory, hosts);
         standbyOptions
                 .addToNewCluster(directory)

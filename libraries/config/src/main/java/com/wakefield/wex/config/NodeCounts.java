@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingInt;
 
 import com.wakefield.wex.protocol.MarketRules;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,10 +26,6 @@ public record NodeCounts(
 
     static final int MAX_COUNT = 10_000;
 
-    /** What the network of a small machine carries at an interval of 250 ms, with room for a failed sibling's share. */
-    private static final int SUBSCRIBERS_PER_RELAY = 5_000;
-
-    private static final int CHILDREN_PER_RELAY = 5;
     private static final int GATEWAYS_PER_SPARE = 4;
 
     /** Twice as many idle sessions take half a core. */
@@ -90,16 +85,6 @@ public record NodeCounts(
                 publishersPerPartition,
                 relaysPerTier,
                 Math.max(fixShards, (int) ((fixSessionCount - 1) / sessionsPerShard) + 1));
-    }
-
-    /** Returns the tiers of a relay tree on small machines. Every tier has a standby. */
-    public static List<Integer> computeRelaysPerTier(int subscriberCount) {
-        requireRange("subscribers", subscriberCount, 1, MAX_COUNT * SUBSCRIBERS_PER_RELAY);
-        List<Integer> relaysPerTier = new ArrayList<>(List.of((subscriberCount - 1) / SUBSCRIBERS_PER_RELAY + 2));
-        while (relaysPerTier.get(0) > CHILDREN_PER_RELAY) {
-            relaysPerTier.add(0, (relaysPerTier.get(0) - 1) / CHILDREN_PER_RELAY + 1);
-        }
-        return relaysPerTier;
     }
 
     /** Returns a spare for every four gateways, as far as {@code hostCount} hosts leave each a host of its own. */

@@ -3,6 +3,8 @@ package com.wakefield.wex.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.wakefield.wex.config.plan.SubscriberDemand;
+import com.wakefield.wex.config.plan.SubscriberDemand.Protocol;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -124,9 +126,16 @@ class NodePlannerTest {
 
     @Test
     void shouldAddRelayTiersAsSubscribersGrow() {
-        assertThat(NodeCounts.computeRelaysPerTier(1)).containsExactly(2);
-        assertThat(NodeCounts.computeRelaysPerTier(50_000)).containsExactly(3, 11);
-        assertThat(NodeCounts.computeRelaysPerTier(250_000)).containsExactly(3, 11, 51);
+        assertThat(new SubscriberDemand(1, Protocol.UDP, 100).computeRelaysPerTier())
+                .containsExactly(2);
+        assertThat(new SubscriberDemand(50_000, Protocol.TCP, 250).computeRelaysPerTier())
+                .containsExactly(3, 11);
+        assertThat(new SubscriberDemand(50_000, Protocol.WEBSOCKET, 100).computeRelaysPerTier())
+                .containsExactly(2, 6, 28);
+        assertThat(new SubscriberDemand(250_000, Protocol.UDP, 100).computeRelaysPerTier())
+                .containsExactly(5, 24);
+        assertThat(new SubscriberDemand(250_000, Protocol.UDP, 1_000).computeRelaysPerTier())
+                .containsExactly(4, 19);
     }
 
     @Test

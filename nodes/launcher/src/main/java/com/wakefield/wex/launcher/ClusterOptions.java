@@ -17,6 +17,7 @@ import com.wakefield.wex.config.NodeCounts;
 import com.wakefield.wex.config.NodePlanner;
 import com.wakefield.wex.config.SettingsTable;
 import com.wakefield.wex.config.SymbolsFile;
+import com.wakefield.wex.config.plan.SubscriberDemand;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneId;
@@ -29,9 +30,6 @@ import picocli.CommandLine.Option;
 /** The options that describe a new cluster. */
 public final class ClusterOptions {
     private static final int DEFAULT_SESSION_COUNT = 600;
-
-    /** Keeps the traffic of a relay with five children within a small machine's network capacity. */
-    private static final int SMALL_MACHINE_FEED_INTERVAL_MS = 50;
 
     private static final ZoneId EXCHANGE_ZONE = ZoneId.of("America/New_York");
 
@@ -114,15 +112,15 @@ public final class ClusterOptions {
         return createCluster(path, NodePlanner.planNodes(counts, hosts, firstPort), defaultSettings);
     }
 
-    /** Writes the files of a cluster that runs on {@code hosts}, with relays for {@code subscriberCount} if given. */
+    /** Writes the files of a cluster that runs on {@code hosts}, with relays for {@code subscribers} if given. */
     public ClusterDirectory createDistributedCluster(
-            Path path, List<String> hosts, @Nullable Integer subscriberCount, int dailyFixRequestCount) {
-        if (subscriberCount != null) {
+            Path path, List<String> hosts, @Nullable SubscriberDemand subscribers, int dailyFixRequestCount) {
+        if (subscribers != null) {
             if (relays != null) {
                 throw new IllegalArgumentException("give only one of --relays and --subscribers");
             }
-            relays = NodeCounts.computeRelaysPerTier(subscriberCount);
-            settings.putIfAbsent("feed_interval_ms", Integer.toString(SMALL_MACHINE_FEED_INTERVAL_MS));
+            relays = subscribers.computeRelaysPerTier();
+            settings.putIfAbsent("feed_interval_ms", Integer.toString(subscribers.computeFeedIntervalMs()));
         }
         NodeCounts counts = getCounts(NodeCounts.forHosts(hosts.size())
                 .expandForSessions(

@@ -12,12 +12,12 @@ import com.wakefield.wex.transport.DescriptorBudget;
  */
 public record FeedLimits(int maxConnections, int maxSubscriptions, long maxInputBytes, long maxOutputBytes) {
     /**
-     * Fits a heap of 1 GiB. One account can have 16,000 connections and a million subscriptions. With a low limit of
-     * open files there are fewer connections, so that an account reaches its quota before it has used up a port's
+     * Fits a heap of 1 GiB. One account can have 32,000 connections and three million subscriptions. With a low limit
+     * of open files there are fewer connections, so that an account reaches its quota before it has used up a port's
      * sockets.
      */
     public static final FeedLimits DEFAULTS = new FeedLimits(
-            (int) Math.min(20_000, DescriptorBudget.PROCESS.getSocketLimit()), 1_250_000, 64 << 20, 256 << 20);
+            (int) Math.min(40_000, DescriptorBudget.PROCESS.getSocketLimit()), 3_750_000, 64 << 20, 256 << 20);
 
     /** For child relays and consoles, which have the cluster secret. */
     static final FeedLimits NONE = new FeedLimits(Integer.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
