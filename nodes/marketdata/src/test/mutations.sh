@@ -33,3 +33,11 @@ test=marketdata.ResumeTest#shouldWaitAsLongAsTheRelayIsBehind \
   define_mutation reject-a-sequence-by-a-stale-book BookTopics '!records.isStale(topicIndex) && ' ''
 test=marketdata.ItchSessionNameTest#shouldRejectTheEarlierNameIfAMessageIsFromAnEntryThatWasNotKnownAsSaved \
   define_mutation resume-itch-after-unsaved-entries SessionNames 'lastMessagePosition <= input.savedPosition()' 'true'
+
+# Datagrams
+test=marketdata.DatagramFeedTest#shouldRepairTheLostUpdateOfAQuietSymbolAndNotConfirmTheOldBook \
+  define_mutation confirm-despite-a-lost-datagram DatagramReceiver '(receivedMask & requiredMask) == requiredMask' 'true'
+test=marketdata.DatagramFeedTest#shouldIgnoreRepeatedAlteredAndTruncatedDatagrams \
+  define_mutation accept-any-datagram-tag DatagramBuffer 'return differingBits == 0;' 'return true;'
+test=marketdata.DatagramFeedTest#shouldIgnoreRepeatedAlteredAndTruncatedDatagrams \
+  define_mutation accept-a-replayed-datagram DatagramReceiver '.sequence() > highestSequence' '.sequence() > 0'

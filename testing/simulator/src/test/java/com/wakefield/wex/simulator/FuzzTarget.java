@@ -24,6 +24,7 @@ interface FuzzTarget extends AutoCloseable {
         factories.put("http-tls", () -> new HttpFuzzTarget(true));
         factories.put("order-client", ClientFuzzTarget::createForTradingSession);
         factories.put("feed-client", ClientFuzzTarget::createForFeedClient);
+        factories.put("feed-datagrams", DatagramFuzzTarget::new);
         return factories;
     }
 

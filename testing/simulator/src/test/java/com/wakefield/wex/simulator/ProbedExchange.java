@@ -122,7 +122,7 @@ final class ProbedExchange implements AutoCloseable {
     }
 
     /** Prefers the primary for links, as only it journals inputs, and the relay for the feed. */
-    private Endpoint getEndpoint(Service service) {
+    Endpoint getEndpoint(Service service) {
         return exchange.getCluster().getNodes().stream()
                 .filter(node -> node.getConfig().ports().containsKey(service))
                 .max(Comparator.comparing(node -> service == Service.LINK

@@ -55,7 +55,6 @@ import com.wakefield.wex.protocol.codec.SnapshotRequestEncoder;
 import com.wakefield.wex.protocol.codec.StandbyEncoder;
 import com.wakefield.wex.protocol.codec.StartDatagramsEncoder;
 import com.wakefield.wex.protocol.codec.StartLiveReportsEncoder;
-import com.wakefield.wex.protocol.codec.StopDatagramsEncoder;
 import com.wakefield.wex.protocol.codec.StreamOpenedEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeBookEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeRejectedEncoder;
@@ -247,7 +246,6 @@ final class SampleMessages {
                 encode(new BookAgeProbeEncoder(), probe -> probe.timeNs(1)),
                 encode(new UnsubscribeBookEncoder(), unsubscribe -> unsubscribe.symbol(Symbols.ALL)),
                 encode(new OpenDatagramsEncoder(), open -> {}),
-                encode(new StopDatagramsEncoder(), stop -> {}),
                 encode(new OpenDatagramsEncoder(), open -> {}),
                 encode(new StartDatagramsEncoder(), start -> start.token(1)));
     }

@@ -61,6 +61,11 @@ public final class DatagramBuffer {
         return Frame.encode(encoder, buffer, 0, 0);
     }
 
+    /** Discards the contents. */
+    public void clear() {
+        framesLength = 0;
+    }
+
     /** Appends encoded frames, which must leave room for the tag. */
     public void appendFrames(DirectBuffer frames, int offset, int length) {
         buffer.putBytes(framesLength, frames, offset, length);
@@ -114,10 +119,6 @@ public final class DatagramBuffer {
         frame.wrap(buffer, readOffset);
         readOffset += length;
         return frame;
-    }
-
-    void clear() {
-        framesLength = 0;
     }
 
     /** Returns the length of the copied frames. */
