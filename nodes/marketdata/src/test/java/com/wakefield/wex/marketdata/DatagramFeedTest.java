@@ -80,6 +80,24 @@ class DatagramFeedTest {
         assertThat(subscriber.updateCount - updateCount).isGreaterThanOrEqualTo(99);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {80, 200})
+    void shouldKeepUpAfterLateAcknowledgementsInAQuietMarket(int delayMs) {
+        VerifyingSubscriber subscriber = subscribeWithDatagrams(10, 100);
+        feed.runFor(1_000);
+        network.getLink(SUBSCRIBER, RELAY).setFixedDelayNs(MILLISECONDS.toNanos(delayMs));
+        for (int orderIndex = 0; orderIndex < 4; orderIndex++) {
+            feed.partition.enterOrder(TestClusters.ACME, Side.BUY, 100, 90_000);
+            feed.runFor(1_000);
+        }
+        network.heal();
+
+        feed.tradeFor(1_000);
+        feed.runFor(300);
+
+        assertThat(subscriber.isCurrent()).isTrue();
+    }
+
     @Test
     void shouldKeepTheIntervalOfADistantSubscriber() {
         changeLinks(link -> link.setFixedDelayNs(MILLISECONDS.toNanos(40)));

@@ -102,7 +102,9 @@ public final class CreditWindow {
 
     /** Adds the credit that a paced reader has earned by {@code nowNs}. */
     void advanceTo(long nowNs) {
-        if (activePacer != null) {
+        if (nowNs >= pacingEndNs) {
+            activePacer = null;
+        } else if (activePacer != null) {
             activePacer.advanceTo(nowNs);
         }
     }
@@ -154,7 +156,7 @@ public final class CreditWindow {
         }
         long roundTripNs = position == pingPosition ? nowNs - lastPingNs : Long.MAX_VALUE;
         pacer.onPong(position - acknowledgedPosition, lastPongIntervalNs, sentPosition - position, roundTripNs, nowNs);
-        if (isReadingSlowly() || (backlogged && activePacer != null)) {
+        if (pacer.hasRate() && (isReadingSlowly() || (backlogged && activePacer != null))) {
             pacingEndNs = nowNs + PACING_DURATION_NS;
         }
         activePacer = nowNs < pacingEndNs ? pacer : null;

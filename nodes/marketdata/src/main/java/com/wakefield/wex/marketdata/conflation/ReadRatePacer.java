@@ -37,6 +37,7 @@ final class ReadRatePacer {
     private double bytesPerNs;
     private double unreadBytes;
     private long estimateNs;
+    private boolean hasRate;
 
     /** {@code roundTripNs} is that of the address challenge. */
     ReadRatePacer(int intervalMs, long roundTripNs) {
@@ -48,6 +49,11 @@ final class ReadRatePacer {
     void advanceTo(long nowNs) {
         unreadBytes = Math.max(0, unreadBytes - bytesPerNs * (nowNs - estimateNs));
         estimateNs = nowNs;
+    }
+
+    /** Returns whether the reader's last two pongs were close enough together to show its rate. */
+    boolean hasRate() {
+        return hasRate;
     }
 
     boolean hasCredit() {
@@ -73,14 +79,13 @@ final class ReadRatePacer {
         boolean hasBacklog =
                 roundTripNs > Math.max(minRoundTripNs + BACKLOG_DELAY_NS, roundDurationNs + ROUND_SLACK_NS);
         margin = hasBacklog ? 0 : Math.min(MAX_MARGIN, Math.max(MIN_MARGIN, 2 * margin));
-        if (elapsedNs <= MAX_SAMPLE_DURATION_NS) {
+        hasRate = elapsedNs <= MAX_SAMPLE_DURATION_NS;
+        if (hasRate) {
             double decay = StrictMath.exp(-elapsedNs / DECAY_TIME_NS);
             decayedBytes = decayedBytes * decay + readBytes;
             decayedTimeNs = decayedTimeNs * decay + elapsedNs;
         }
         bytesPerNs = decayedBytes / decayedTimeNs * (1 + margin);
-        if (hasBacklog) {
-            unreadBytes = Math.max(unreadBytes, (double) remainingBytes);
-        }
+        unreadBytes = hasBacklog ? (double) remainingBytes : Math.min(unreadBytes, (double) remainingBytes);
     }
 }
