@@ -28,6 +28,11 @@ public interface Socket {
         return false;
     }
 
+    /** Returns whether the peer is known to be on this host. */
+    default boolean isLoopback() {
+        return false;
+    }
+
     /** Makes every exception of this accepted socket's handler stop the event loop; see {@link Network#listen}. */
     default void propagateExceptions() {}
 

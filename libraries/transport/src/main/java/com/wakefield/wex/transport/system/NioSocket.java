@@ -185,6 +185,13 @@ final class NioSocket implements Socket, Runnable {
     }
 
     @Override
+    public boolean isLoopback() {
+        InetAddress address =
+                key == null ? null : ((SocketChannel) key.channel()).socket().getInetAddress();
+        return address != null && address.isLoopbackAddress();
+    }
+
+    @Override
     public boolean isConnecting() {
         return failure == null && (key == null || ((SocketChannel) key.channel()).isConnectionPending());
     }

@@ -146,7 +146,8 @@ public final class ConnectionOutput {
 
     /** {@code lowestNs} is that of the network, and {@code recentNs} also shows a peer that has become slow. */
     void setRoundTrips(long lowestNs, long recentNs) {
-        compressor = lowestNs >= MIN_COMPRESSED_ROUND_TRIP_NS ? compressorSupplier.get() : null;
+        // Between two saturated loops, even loopback can have a long round trip in every sample.
+        compressor = lowestNs >= MIN_COMPRESSED_ROUND_TRIP_NS && !socket.isLoopback() ? compressorSupplier.get() : null;
         roundTripNs = recentNs;
     }
 

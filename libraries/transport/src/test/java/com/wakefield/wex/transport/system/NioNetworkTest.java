@@ -146,6 +146,18 @@ class NioNetworkTest {
     }
 
     @Test
+    void shouldRecognizeLoopbackAtBothEnds() {
+        List<Socket> accepted = new ArrayList<>();
+        Socket client = network.connect(
+                network.listen(new Endpoint("127.0.0.1", 0), accepted::add).getEndpoint());
+
+        pollUntil(() -> !accepted.isEmpty() && !client.isConnecting());
+
+        assertThat(client.isLoopback()).isTrue();
+        assertThat(accepted.get(0).isLoopback()).isTrue();
+    }
+
+    @Test
     void shouldWakeUpAtEachScheduledDeadline() {
         Semaphore wakeUps = new Semaphore(0);
         try (WakeUpTimer timer = new WakeUpTimer(wakeUps::release)) {
