@@ -37,6 +37,18 @@ second thread, targets are loaded in a loop of their own, and histograms are pub
 That history took about 48 bytes per request with its answer. No run had an idle machine, so the gain of these changes is unproven.
 The CPU time includes spinning while the echo gateway is behind.
 
+## One fast session
+
+At 1.5 million messages/s on one session, the sending thread needed 620 to 700 ns per message and fell behind. Its profile against the echo gateway had two large items:
+
+| Item | Share | Change |
+|---|---|---|
+| Compressing the history | 15% | The sender only copies raw records. A second thread compresses them, and a third writes, so that a slow disk does not stop the compression |
+| LZ4 on loopback | 15% | A regression of the [flush policy](flush-policy.md), which probes on every network: two loops that are saturated from the start never measure under 400 µs. Loopback is now never compressed |
+
+CPU time of the sender per message, in two alternated series of four runs on a busy machine: 576-823 and 470-676 ns before, and 540-604 and 387-426 ns with both changes. They were not timed apart.
+Reading the clock for each order's deadline takes another 6%, and stays.
+
 ## Nasdaq's executions
 
 The cluster reproduces 5,874 of the 5,978 executions in the midday extract, with a clean check. A throwaway price-time book

@@ -1,5 +1,7 @@
 # Write pacing
 
+The [flush policy](flush-policy.md) has since replaced the rounds and their constants.
+
 The problem: on the 4-core VMs, traffic passes through user-space tunnels. A write returns before its packet has cost anything,
 so an event loop never batches more than its own speed forces it to. One gateway or load host at 150,000 messages/s with 600
 sessions lost packets (`separate-machines.md`).

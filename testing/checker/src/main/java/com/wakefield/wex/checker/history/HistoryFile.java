@@ -32,8 +32,11 @@ public record HistoryFile(Path path) implements History {
     public static HistoryWriter createWriter(Path outputDirectory, String name, LongSupplier monotonicClockNs)
             throws IOException {
         Path path = Files.createFile(Files.createDirectories(outputDirectory).resolve(name + SUFFIX));
-        return new HistoryWriter(new FileBlockSink(
-                path, openChannel(path, StandardOpenOption.WRITE), measureOriginNs(monotonicClockNs)));
+        BlockConsumer file = new BlockFileWriter(
+                path, openChannel(path, StandardOpenOption.WRITE), measureOriginNs(monotonicClockNs));
+        // Compression would be a sixth of a fast sender's work, and must not wait for the disk either.
+        BlockConsumer compressor = new RecordCompressor(new BackgroundSink("history-writer", file));
+        return new HistoryWriter(new BackgroundSink("history-packer", compressor));
     }
 
     /** Returns the histories in {@code outputDirectory}, sorted by name. */

@@ -85,8 +85,12 @@ final class HistoryFormat {
     /** Returns one codec for each record type, indexed by type. */
     static DeltaCodec[] createCodecs() {
         DeltaCodec[] codecs = new DeltaCodec[MAX_ORDER_DELAY + 1];
-        Arrays.setAll(codecs, type -> new DeltaCodec(BitUtil.align(getMessageLength(type), Long.BYTES)));
+        Arrays.setAll(codecs, type -> new DeltaCodec(getPaddedMessageLength(type)));
         return codecs;
+    }
+
+    static int getPaddedMessageLength(int type) {
+        return BitUtil.align(getMessageLength(type), Long.BYTES);
     }
 
     static int computeChecksum(UnsafeBuffer block) {

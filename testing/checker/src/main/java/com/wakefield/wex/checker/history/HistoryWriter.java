@@ -1,12 +1,12 @@
 package com.wakefield.wex.checker.history;
 
-import com.wakefield.wex.protocol.DeltaCodec;
 import com.wakefield.wex.protocol.attribute.AttributeDecoder;
 import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
 import java.nio.ByteOrder;
+import org.agrona.CloseHelper;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -18,13 +18,15 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class HistoryWriter implements AutoCloseable {
     private final BlockSink sink;
-    private final DeltaCodec[] codecs = HistoryFormat.createCodecs();
-    private final UnsafeBuffer message = new UnsafeBuffer(new byte[HistoryFormat.MAX_MESSAGE_LENGTH]);
     private final AttributeDecoder reportAttributes = new AttributeDecoder();
     private UnsafeBuffer block;
-    private int offset = HistoryFormat.HEADER_LENGTH;
+
+    /** Where the message of the next raw record starts. The block always has room for that record. */
+    private int messageOffset = RecordCompressor.RAW_HEADER_LENGTH;
+
     private boolean closed;
 
+    /** {@code sink} must pass its blocks to a {@link RecordCompressor}. */
     HistoryWriter(BlockSink sink) {
         this.sink = sink;
         this.block = sink.claimBlock();
@@ -44,7 +46,7 @@ public final class HistoryWriter implements AutoCloseable {
      * @param maxBacklogCount a request behind more unanswered ones may not have fit in the gateway's socket buffer
      */
     public void recordFlush(long maxTransitNs, int maxBacklogCount, long timeNs) {
-        message.putLong(HistoryFormat.BODY_OFFSET, maxTransitNs, ByteOrder.LITTLE_ENDIAN);
+        block.putLong(messageOffset + HistoryFormat.BODY_OFFSET, maxTransitNs, ByteOrder.LITTLE_ENDIAN);
         appendRecord(HistoryFormat.FLUSH, maxBacklogCount, timeNs);
     }
 
@@ -53,7 +55,7 @@ public final class HistoryWriter implements AutoCloseable {
      * it is 0, they are held, and sent at the time of the next such record.
      */
     public void recordMaxOrderDelay(int session, long maxDelayNs, long timeNs) {
-        message.putLong(HistoryFormat.BODY_OFFSET, maxDelayNs, ByteOrder.LITTLE_ENDIAN);
+        block.putLong(messageOffset + HistoryFormat.BODY_OFFSET, maxDelayNs, ByteOrder.LITTLE_ENDIAN);
         appendRecord(HistoryFormat.MAX_ORDER_DELAY, session, timeNs);
     }
 
@@ -88,25 +90,26 @@ public final class HistoryWriter implements AutoCloseable {
     @SuppressWarnings("EnumOrdinal") // The order of the constants is part of the format.
     public void recordFixMessage(
             int session, FixDelivery delivery, long msgSeqNum, long nextSeqNum, long arrivalTimeNs) {
-        message.putInt(HistoryFormat.DELIVERY_OFFSET, delivery.ordinal(), ByteOrder.LITTLE_ENDIAN);
-        message.putLong(HistoryFormat.BODY_OFFSET, msgSeqNum, ByteOrder.LITTLE_ENDIAN);
-        message.putLong(HistoryFormat.SEQ_NUM_COUNT_OFFSET, nextSeqNum - msgSeqNum, ByteOrder.LITTLE_ENDIAN);
+        block.putInt(messageOffset + HistoryFormat.DELIVERY_OFFSET, delivery.ordinal(), ByteOrder.LITTLE_ENDIAN);
+        block.putLong(messageOffset + HistoryFormat.BODY_OFFSET, msgSeqNum, ByteOrder.LITTLE_ENDIAN);
+        block.putLong(
+                messageOffset + HistoryFormat.SEQ_NUM_COUNT_OFFSET, nextSeqNum - msgSeqNum, ByteOrder.LITTLE_ENDIAN);
         appendRecord(HistoryFormat.FIX_MESSAGE, session, arrivalTimeNs);
     }
 
     /** Records that {@code subscriber} follows {@code symbol} from now on. */
     public void recordSubscription(int subscriber, long symbol, long timeNs) {
-        message.putLong(HistoryFormat.BODY_OFFSET, symbol, ByteOrder.LITTLE_ENDIAN);
+        block.putLong(messageOffset + HistoryFormat.BODY_OFFSET, symbol, ByteOrder.LITTLE_ENDIAN);
         appendRecord(HistoryFormat.SUBSCRIPTION, subscriber, timeNs);
     }
 
     /** Records a book with up to {@code depth} levels a side, by its {@link BookDigest}. */
     public void recordBook(
             int subscriber, long symbol, long symbolSequence, int depth, long digest, long arrivalTimeNs) {
-        message.putInt(HistoryFormat.DEPTH_OFFSET, depth, ByteOrder.LITTLE_ENDIAN);
-        message.putLong(HistoryFormat.BODY_OFFSET, symbol, ByteOrder.LITTLE_ENDIAN);
-        message.putLong(HistoryFormat.SYMBOL_SEQUENCE_OFFSET, symbolSequence, ByteOrder.LITTLE_ENDIAN);
-        message.putLong(HistoryFormat.DIGEST_OFFSET, digest, ByteOrder.LITTLE_ENDIAN);
+        block.putInt(messageOffset + HistoryFormat.DEPTH_OFFSET, depth, ByteOrder.LITTLE_ENDIAN);
+        block.putLong(messageOffset + HistoryFormat.BODY_OFFSET, symbol, ByteOrder.LITTLE_ENDIAN);
+        block.putLong(messageOffset + HistoryFormat.SYMBOL_SEQUENCE_OFFSET, symbolSequence, ByteOrder.LITTLE_ENDIAN);
+        block.putLong(messageOffset + HistoryFormat.DIGEST_OFFSET, digest, ByteOrder.LITTLE_ENDIAN);
         appendRecord(HistoryFormat.BOOK, subscriber, arrivalTimeNs);
     }
 
@@ -114,8 +117,8 @@ public final class HistoryWriter implements AutoCloseable {
      * Records whether the following books of {@code symbol} are marked stale. Until the first call, that is unknown.
      */
     public void recordStaleMark(int subscriber, long symbol, boolean stale, long timeNs) {
-        message.putInt(HistoryFormat.STALE_OFFSET, stale ? 1 : 0, ByteOrder.LITTLE_ENDIAN);
-        message.putLong(HistoryFormat.BODY_OFFSET, symbol, ByteOrder.LITTLE_ENDIAN);
+        block.putInt(messageOffset + HistoryFormat.STALE_OFFSET, stale ? 1 : 0, ByteOrder.LITTLE_ENDIAN);
+        block.putLong(messageOffset + HistoryFormat.BODY_OFFSET, symbol, ByteOrder.LITTLE_ENDIAN);
         appendRecord(HistoryFormat.STALE_MARK, subscriber, timeNs);
     }
 
@@ -123,7 +126,7 @@ public final class HistoryWriter implements AutoCloseable {
      * Records that the thread of this history's subscribers did not run for {@code durationNs} before {@code timeNs}.
      */
     public void recordRecorderPaused(long durationNs, long timeNs) {
-        message.putLong(HistoryFormat.BODY_OFFSET, durationNs, ByteOrder.LITTLE_ENDIAN);
+        block.putLong(messageOffset + HistoryFormat.BODY_OFFSET, durationNs, ByteOrder.LITTLE_ENDIAN);
         appendRecord(HistoryFormat.RECORDER_PAUSED, 0, timeNs);
     }
 
@@ -134,7 +137,7 @@ public final class HistoryWriter implements AutoCloseable {
 
     /** Extends the catch-up limit of a rate-limited subscriber by the time it needs to read one image of its books. */
     public void recordCatchUpAllowance(int subscriber, long allowanceNs, long timeNs) {
-        message.putLong(HistoryFormat.BODY_OFFSET, allowanceNs, ByteOrder.LITTLE_ENDIAN);
+        block.putLong(messageOffset + HistoryFormat.BODY_OFFSET, allowanceNs, ByteOrder.LITTLE_ENDIAN);
         appendRecord(HistoryFormat.CATCH_UP_ALLOWANCE, subscriber, timeNs);
     }
 
@@ -157,19 +160,16 @@ public final class HistoryWriter implements AutoCloseable {
     @Override
     public void close() {
         if (!closed) {
-            try {
-                appendRecord(HistoryFormat.END, 0, 0);
-                commitBlock();
-            } finally {
-                closed = true;
-                sink.close();
-            }
+            appendRecord(HistoryFormat.END, 0, 0);
+            commitBlock();
+            closed = true;
+            sink.close();
         }
     }
 
     private void putBody(DirectBuffer buffer, int bodyOffset, int length) {
-        message.putLong(HistoryFormat.BODY_OFFSET + length, 0); // Clears the padding of the last word.
-        message.putBytes(HistoryFormat.BODY_OFFSET, buffer, bodyOffset, length);
+        block.putLong(messageOffset + HistoryFormat.BODY_OFFSET + length, 0); // Clears the padding of the last word.
+        block.putBytes(messageOffset + HistoryFormat.BODY_OFFSET, buffer, bodyOffset, length);
     }
 
     private void appendRecord(byte type, int client, long timeNs) {
@@ -180,24 +180,35 @@ public final class HistoryWriter implements AutoCloseable {
         if (closed) {
             throw new IllegalStateException("the history is closed");
         }
-        DeltaCodec codec = codecs[type];
-        if (offset + 2 + codec.getMaxEncodedLength() + attributes.getLength() > block.capacity()) {
+        int offset = messageOffset - RecordCompressor.RAW_HEADER_LENGTH;
+        block.putInt(offset, type);
+        block.putInt(offset + RecordCompressor.ATTRIBUTES_LENGTH_OFFSET, attributes.getLength());
+        block.putLong(messageOffset + HistoryFormat.TIME_OFFSET, timeNs, ByteOrder.LITTLE_ENDIAN);
+        block.putInt(messageOffset + HistoryFormat.CLIENT_OFFSET, client, ByteOrder.LITTLE_ENDIAN);
+        attributes.copyTo(block, offset + RecordCompressor.computeAttributesOffset(type));
+        messageOffset += RecordCompressor.computeRawLength(type, attributes.getLength());
+        if (messageOffset + RecordCompressor.MAX_RAW_LENGTH > block.capacity()) {
             commitBlock();
-            block = sink.claimBlock();
-            offset = HistoryFormat.HEADER_LENGTH;
+            messageOffset = RecordCompressor.RAW_HEADER_LENGTH;
+            claimBlock();
         }
-        message.putLong(HistoryFormat.TIME_OFFSET, timeNs, ByteOrder.LITTLE_ENDIAN);
-        message.putInt(HistoryFormat.CLIENT_OFFSET, client, ByteOrder.LITTLE_ENDIAN);
-        block.putByte(offset, attributes.isEmpty() ? type : (byte) (type | HistoryFormat.ATTRIBUTES_FLAG));
-        offset += 1 + codec.encode(message, 0, block, offset + 1);
-        if (!attributes.isEmpty()) {
-            block.putByte(offset, (byte) attributes.getLength());
-            offset += 1 + attributes.copyTo(block, offset + 1);
-        }
+        // Most types leave half of this word unused, and its old contents would take space.
+        block.putLong(messageOffset + HistoryFormat.CLIENT_OFFSET, 0);
     }
 
     private void commitBlock() {
-        block.putInt(HistoryFormat.LIMIT_OFFSET, offset, ByteOrder.LITTLE_ENDIAN);
+        block.putInt(messageOffset - RecordCompressor.RAW_HEADER_LENGTH, RecordCompressor.NO_RECORD);
         sink.commitBlock(block);
+    }
+
+    /** After a failure, the previous block belongs to the sink, so this history ends. */
+    private void claimBlock() {
+        try {
+            block = sink.claimBlock();
+        } catch (RuntimeException e) {
+            closed = true;
+            CloseHelper.quietClose(sink::close);
+            throw e;
+        }
     }
 }

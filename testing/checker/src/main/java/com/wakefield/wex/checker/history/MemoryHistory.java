@@ -11,7 +11,7 @@ public final class MemoryHistory implements History {
 
     private final String name;
     private final List<UnsafeBuffer> blocks = new ArrayList<>();
-    private final HistoryWriter writer = new HistoryWriter(new HeapSink());
+    private final HistoryWriter writer = new HistoryWriter(new CompressingSink());
 
     public MemoryHistory(String name) {
         this.name = name;
@@ -30,6 +30,26 @@ public final class MemoryHistory implements History {
     @Override
     public HistoryReader openReader() {
         return new HistoryReader(name, new ArrayDeque<>(blocks)::poll);
+    }
+
+    private final class CompressingSink implements BlockSink {
+        private final UnsafeBuffer records = new UnsafeBuffer(new byte[BLOCK_LENGTH]);
+        private final RecordCompressor compressor = new RecordCompressor(new HeapSink());
+
+        @Override
+        public UnsafeBuffer claimBlock() {
+            return records;
+        }
+
+        @Override
+        public void commitBlock(UnsafeBuffer block) {
+            compressor.consumeBlock(block);
+        }
+
+        @Override
+        public void close() {
+            compressor.close();
+        }
     }
 
     private final class HeapSink implements BlockSink {
