@@ -67,10 +67,10 @@ class SubscriptionRequestsTest {
     @Test
     void shouldLeaveSubscriptionsForAnotherAccount() {
         List<Subscriber> subscribers =
-                Stream.generate(() -> new Subscriber("large")).limit(251).toList();
+                Stream.generate(() -> new Subscriber("large")).limit(751).toList();
         subscribers.forEach(subscriber -> subscriber.requests.subscribe(Symbols.ALL, 0));
         Subscriber other = new Subscriber("other");
-        runFor(1_100);
+        runFor(3_300);
 
         other.requests.subscribe(Symbols.ALL, 0);
         runFor(10);
