@@ -110,6 +110,37 @@ Twenty sessions send half of the messages, so writing them often costs few write
 
 The round trip's term is not weighted, since a slow network needs few packets from a fast session too. A prioritized link's batch counts as at least 1,000 bytes, or a backup's acknowledgement would be delayed most.
 
+## Small machines
+
+Half the surge on 4-core machines with a round trip of 2 to 3 ms; 2 partitions, 4 gateways and 4 load hosts; unchecked. The round trip's term was then twice the lowest recent one, and the limit 1.7 ms.
+
+| | Packets/s out of a load host | p50, ms | p99, ms, where finite |
+|---|---|---|---|
+| The rounds of [write pacing](write-pacing.md), one run | 36,000-38,000 | 11-15 | from 31 |
+| This policy, three runs | 55,000-76,000 | 8-19 | 23-35 |
+
+A tunnel queues above about 50,000 packets/s, so that was too many. The term is now six times the connection's lowest round trip ever, plus the lowest recent one, and sessions may wait 3.3 ms.
+By calculation that gives the intervals that were tuned there: 2.4 ms for 75 Zipf sessions, and 0.35 ms for a gateway's two links. In simulation, 50 busy sessions at 3 ms make 25,000 writes a second. **It has not been measured on those machines.**
+The recent round trip has the lower weight because on a saturated host it mostly shows the loops' own iterations.
+
+## The whole surge, and other traffic
+
+On 32 AMD EPYC cores with 8 gateways, synced, 12 s, unchecked, one run each, before the change above. The C floor had a p50 of 1.6 to 1.8 ms.
+
+| Traffic | Cores: gateways, generator | Slowest gateway's iteration, p50 / p99, ms | p50 at that gateway, at the member | Busy, % |
+|---|---|---|---|---|
+| The surge | 7.7, 7.4 | 0.19 / 1.1 | 3.6, 4.9 | 10.5 |
+| 3% of the CPU time withheld | 7.5, 7.2 | 0.15 / 1.1 | 3.2, 4.7 | 13.7 |
+| Bursts every 2 ms | 7.0, 8.0 | 0.15 / 0.95 | 3.6, 4.9 | 5.2 |
+| 2,400 sessions | 8.0, 8.0 | 2.3 / 4.8 | 5.7, 11.1 | 8.1 |
+
+**The gain in cores does not carry over.** A write and a read cost 13 µs there, twice as much as on the Xeon of the other tables, so the loops rarely sleep. Switched within one run, the policy cut the
+writes from 976,000/s to 786,000 and the cores from 16.0 to 15.1; 6 ms at full load gave 727,000 and 14.8. Latency and busy replies were the same within the noise, and about half of the orders waited for the gateway's window.
+A policy that measures a write's cost would lengthen the intervals there, but the last figures show how little that would save.
+
+At a tenth of half the surge, the policy raised p50 from 0.30 to 0.37 ms, in two runs. With deep queues, a checked run of half the surge had a p50 of 1.4 ms and 0.4% busy replies.
+One FIX shard at 45,000/s was past its capacity with and without the policy (p50 8.1 and 9.1 ms; 20 and 14% busy).
+
 ## Smaller changes
 
 | Change | Before | After |
@@ -117,6 +148,7 @@ The round trip's term is not weighted, since a slow network needs few packets fr
 | The generator's threads round the times that they give their shared gap tracker, so that they write its cache lines less often | 2.9% of a thread at 5.2 µs per message, for sends alone | 1.8% at 3.7 µs |
 | The generator warms up until its compilers are idle, not for 3 s | 118 compilations and deoptimizations in a run's first 4 s | 65; one run each, on a busy machine |
 | A loop runs 32 timers per iteration, and the generator no longer visits every session each 20 ms | Not measured | 10,000 sessions on 2 gateways at 150,000/s: p50 0.9 ms, p99 5.9 ms, 0.04% busy |
+| The feed's rate limits need no timer thread, which other timers now wake once per deadline | 0.15 cores in the surge | Not measured |
 | Sessions are balanced at 7 µs per write and 0.8 µs per message, not 12 and 0.25 | Not measured | The four gateways' write counts were within 5% |
 
 Subscribers have no warm-up of their own. They read their images before the run, and the generator's compilers took 0.01 to 0.02 cores at the peak.

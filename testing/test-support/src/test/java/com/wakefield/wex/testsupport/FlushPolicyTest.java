@@ -30,9 +30,9 @@ class FlushPolicyTest {
     void shouldCombineWritesAtBothEndsOfASlowLink(String serverHost) {
         Link link = connect(serverHost, FAR_LATENCY_NS, 1).get(0);
 
-        // One connection settles at an interval of about 170 µs.
-        assertThat(countWrites(clientProcess, List.of(link.client))).isBetween(220, 320);
-        assertThat(countWrites(link.serverProcess, List.of(link.server))).isBetween(220, 320);
+        // One connection settles at an interval of about 300 µs.
+        assertThat(countWrites(clientProcess, List.of(link.client))).isBetween(125, 185);
+        assertThat(countWrites(link.serverProcess, List.of(link.server))).isBetween(125, 185);
         assertAllMessagesArrived();
     }
 
@@ -45,14 +45,24 @@ class FlushPolicyTest {
         assertAllMessagesArrived();
     }
 
+    @Test
+    void shouldWriteFiftyBusySessionsOnASlowNetworkAbout25000TimesASecond() {
+        connect("server", FAR_LATENCY_NS, 50);
+
+        assertThat(countWrites(clientProcess, getClients()))
+                .as("writes in 40 ms")
+                .isBetween(900, 1_100);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {NEAR_LATENCY_NS, FAR_LATENCY_NS})
     void shouldWriteAtOnceAtALowRate(long latencyNs) {
         Link link = connect("server", latencyNs, 1).get(0);
 
-        for (int index = 0; index < MESSAGE_COUNT; index++) {
+        // This ends before the next probe, which is a write too.
+        for (int index = 0; index < 200; index++) {
             assertThat(isHeldBack(link.client, "message")).isFalse();
-            simulation.runFor(Duration.ofNanos(200_000));
+            simulation.runFor(Duration.ofNanos(400_000));
         }
     }
 
@@ -114,14 +124,18 @@ class FlushPolicyTest {
             slowDelayCount += isHeldBack(slow, "message") ? 1 : 0;
             steadyDelayCount += steady.connection.getPendingBytes() > 0 ? 1 : 0;
         }
-        assertThat(MESSAGE_COUNT - slowDelayCount).isLessThan((MESSAGE_COUNT - steadyDelayCount) / 4);
+        assertThat(MESSAGE_COUNT - slowDelayCount).isLessThan((MESSAGE_COUNT - steadyDelayCount) / 3);
     }
 
     @Test
-    void shouldHoldOutputBackForLessThanHalfOfTheQueueLimitAtAnyLoadAndDistance() {
+    void shouldHoldOutputBackForLessThanTheQueueLimitAtAnyLoadAndDistance() {
         connect("server", 20_000_000, 200);
+        List<RecordingHandler> prioritized = getClients().subList(0, 100);
+        prioritized.forEach(client -> client.connection.prioritize());
         countWrites(clientProcess, getClients());
 
+        simulation.runFor(Duration.ofMillis(2));
+        assertThat(prioritized).allMatch(client -> client.connection.getPendingBytes() == 0);
         simulation.runFor(Duration.ofMillis(2));
 
         assertThat(getClients()).allMatch(client -> client.connection.getPendingBytes() == 0);

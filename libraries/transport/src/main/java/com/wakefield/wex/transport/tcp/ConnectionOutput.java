@@ -32,7 +32,8 @@ public final class ConnectionOutput {
     private long writtenBytes;
     private long writeCount;
     private long lastWriteNs = Long.MIN_VALUE;
-    private long roundTripNs;
+    private long networkRoundTripNs;
+    private long recentRoundTripNs;
 
     /** The connection's reactions to the outcome of a write. */
     public interface Owner {
@@ -147,8 +148,9 @@ public final class ConnectionOutput {
     /** {@code lowestNs} is that of the network, and {@code recentNs} also shows a peer that has become slow. */
     void setRoundTrips(long lowestNs, long recentNs) {
         // Between two saturated loops, even loopback can have a long round trip in every sample.
-        compressor = lowestNs >= MIN_COMPRESSED_ROUND_TRIP_NS && !socket.isLoopback() ? compressorSupplier.get() : null;
-        roundTripNs = recentNs;
+        networkRoundTripNs = socket.isLoopback() ? 0 : lowestNs;
+        recentRoundTripNs = recentNs;
+        compressor = networkRoundTripNs >= MIN_COMPRESSED_ROUND_TRIP_NS ? compressorSupplier.get() : null;
     }
 
     /** Makes the pending output due in this iteration. */
@@ -160,7 +162,9 @@ public final class ConnectionOutput {
     long computeFlushTimeNs() {
         return bytesSinceLastWrite == 0 || bytesSinceLastWrite >= FULL_BATCH_LENGTH || blocked || closed
                 ? Long.MIN_VALUE
-                : lastWriteNs + group.getPolicy().computeIntervalNs(bytesSinceLastWrite, roundTripNs);
+                : lastWriteNs
+                        + group.getPolicy()
+                                .computeIntervalNs(bytesSinceLastWrite, networkRoundTripNs, recentRoundTripNs);
     }
 
     void runScheduledFlush() {

@@ -30,10 +30,16 @@ final class FlushPolicy {
     private static final long IDLE_ALLOWANCE_NS = MICROSECONDS.toNanos(120);
 
     /** The wait of an order on its way to the primary counts against the queue limit. */
-    private static final long MAX_INTERVAL_NS = OrderLimits.MAX_QUEUED_NS / 3;
+    private static final long MAX_PRIORITIZED_INTERVAL_NS = OrderLimits.MAX_QUEUED_NS / 3;
 
-    /** Several of the longest intervals, so that one burst does not delay what follows it. */
-    private static final double AVERAGING_TIME_NS = 4.0 * MAX_INTERVAL_NS;
+    /** The wait of an order in the client counts against its deadline, which is at least the queue limit. */
+    private static final long MAX_ORDINARY_INTERVAL_NS = 2 * MAX_PRIORITIZED_INTERVAL_NS;
+
+    /** At the highest load that a slow network bears, about 0.15, the interval is then one round trip. */
+    private static final int NETWORK_ROUND_TRIP_WEIGHT = 6;
+
+    /** Several usual intervals, so that one burst does not delay what follows it. */
+    private static final double AVERAGING_TIME_NS = 4.0 * MAX_PRIORITIZED_INTERVAL_NS;
 
     private final boolean prioritized;
 
@@ -61,11 +67,17 @@ final class FlushPolicy {
         return load >= HIGH_LOAD;
     }
 
-    /** A longer {@code roundTripNs} means a costlier packet or a slower peer, and a delay matters less beside it. */
-    long computeIntervalNs(int batchLength, long roundTripNs) {
+    /**
+     * A longer path means a costlier packet, and a delay matters less beside it.
+     *
+     * @param networkRoundTripNs the lowest ever
+     * @param recentRoundTripNs the lowest recent one, which also shows a peer that has become slow
+     */
+    long computeIntervalNs(int batchLength, long networkRoundTripNs, long recentRoundTripNs) {
+        long pathIntervalNs = NETWORK_ROUND_TRIP_WEIGHT * networkRoundTripNs + recentRoundTripNs;
         long weight = Math.max(batchLength, prioritized ? MIN_PRIORITIZED_BATCH_LENGTH : SMALL_BATCH_LENGTH);
         double localIntervalNs = (double) (FULL_LOAD_INTERVAL_NS * SMALL_BATCH_LENGTH) / weight;
-        long intervalNs = (long) (load * (localIntervalNs + 2 * roundTripNs)) - IDLE_ALLOWANCE_NS;
-        return Math.max(0, Math.min(intervalNs, MAX_INTERVAL_NS));
+        long intervalNs = (long) (load * (localIntervalNs + pathIntervalNs)) - IDLE_ALLOWANCE_NS;
+        return Math.max(0, Math.min(intervalNs, prioritized ? MAX_PRIORITIZED_INTERVAL_NS : MAX_ORDINARY_INTERVAL_NS));
     }
 }
