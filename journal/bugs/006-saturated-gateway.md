@@ -1,6 +1,6 @@
 # Bug 6: A starved gateway changes links, and one session can collapse it
 
-Status: open.
+Status: fixed for clients that follow `OrderCredit`, as the library does. Another client can still make its own orders `BUSY`.
 
 **Found by.** Load tests on virtual machines.
 
@@ -10,8 +10,8 @@ Status: open.
 window. Separately, a session that sends faster than its gateway reads keeps a standing queue in its socket. Nearly every order is then over
 5 ms old when read, and the CPU goes into refusing them.
 
-**Attempts.** The changes of link are fixed: another route must first answer a probe that is newer than the outage. The collapse is
-reproduced but not fixed. A simulated gateway that can handle 290 orders/ms accepts 25 of 690. A fix has to make refusals much cheaper than
+**Attempts.** The changes of link are fixed: another route must first answer a probe that is newer than the outage. In the collapse,
+a simulated gateway that can handle 290 orders/ms accepted 25 of 690. A fix has to make refusals much cheaper than
 they are, or slow the sender before its orders age.
 
 No scheduling at the gateway reaches the test's 145, although it might raise the 25 to 60. Only reading that test's 690 orders of 63 bytes takes 0.87 ms of each millisecond, and the rest pays for 60 reports. A
@@ -37,9 +37,11 @@ These figures follow the fix of [bug 370](370-burst-tail-accepted-late.md), with
 | 200 sent, in the 100 ms from a pause of 8 ms | 166 | 134 |
 
 It reaches the test's 145. But a `BUSY` does not say whether the gateway is saturated, so after one short pause the sender withheld 4,298 orders. It is not in the library.
-Left to try: a limit that recovers faster, and cheaper refusals.
 
-**Test.** `LinkStabilityTest` passes. `SaturatedGatewayTest.shouldAcceptAsManyOrdersOfAnOverloadAsTheGatewayCanHandle` is an expected
-failure.
+**Fix.** The gateway knows what the sender cannot: whether the wait is in its own socket. Once every request of 4 ms has waited there for 4 ms, it sends the login a rate (`SessionCredit`). That starts at a third of
+what it read, falls by a tenth while the wait stays above 1 ms, and otherwise rises. A rate needs no knowledge of the distance. The library answers the excess with `UNAVAILABLE`, because a `BUSY` would promise that
+a later copy of the ID has no effect. Of 690 orders/ms, 260 are now accepted, and 248 with 5 ms more round trip.
+
+**Test.** `LinkStabilityTest` passes. So does `SaturatedGatewayTest.shouldAcceptAsManyOrdersOfAnOverloadAsTheGatewayCanHandle`.
 
 **Cost.** A detour that is already open is taken up to 12 ms later.

@@ -9,7 +9,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [3](003-gateways-cut-off-together.md) | a limit for a client without gateway queries; fixed otherwise | Gateways that are cut off together keep their members |
 | [4](004-restart-with-one-replica-down.md) | fixed for a clean stop; a limit after a crash | With one replica down, a restart of another stops the partition |
 | [5](005-damaged-unsaved-entry.md) | fixed | A damaged unsaved entry stops a replica |
-| [6](006-saturated-gateway.md) | open | A starved gateway changes links, and one session can collapse it |
+| [6](006-saturated-gateway.md) | fixed | A starved gateway changes links, and one session can collapse it |
 | [7](007-fix-orders-wait-for-all-partitions.md) | fixed | FIX orders in flight at a failover wait for every partition |
 | [8](008-fix-resend-age.md) | fixed | The wait of a FIX order is understated |
 | [9](009-starved-primary-hides-wait.md) | fixed | On starved CPUs, queuedUs misses part of the wait |

@@ -129,3 +129,8 @@ test=gateway.SourceChangeTest#shouldDeliverAFillThatTheNewSourceNoLongerCaches \
 test=gateway.ResumeAfterRestoreTest#shouldPassOnNoReportOfAnotherHistoryBeforeTheSetHalts \
   define_mutation read-an-unconfirmed-history ReportSourceSelector \
   '!hasConfirmedHistory(backup, primaries)' 'false'
+
+# A saturated gateway
+test=gateway.SaturatedGatewayTest#shouldThrottleNoCancelAndNoOrderAfterTheOverload \
+  define_mutation throttle-cancels OrderThrottle \
+  '!isCancel &&' ''

@@ -63,6 +63,7 @@
       <validValue name="PARTITION_RECOVERED">40</validValue>
       <validValue name="EXPIRED_UNSENT">41</validValue>
       <validValue name="CANCELED_UNSENT">42</validValue>
+      <validValue name="THROTTLED_UNSENT">43</validValue>
     </enum>
     <enum name="Liquidity" encodingType="uint8">
       <validValue name="NONE">0</validValue>
@@ -189,5 +190,10 @@
     <field name="earliestArrivalNs" id="2" type="int64" description="Of the TimeRequest, on the clock of timeNs."/>
     <field name="timeNs" id="3" type="int64" description="The gateway's monotonic clock, valid on this connection."/>
     <field name="maxDelayNs" id="4" type="int64" description="5 ms plus transit_allowance_ms."/>
+  </sbe:message>
+
+  <sbe:message name="OrderCredit" id="175" sinceVersion="4"
+    description="From a gateway that cannot keep up with a native login whose requests state deadlines. Valid for 100 ms.">
+    <field name="requestsPerSecond" id="1" type="int32" description="Cancels included. 0 ends the limit."/>
   </sbe:message>
 </sbe:messageSchema>

@@ -116,6 +116,12 @@ final class RetryQueue {
         }
     }
 
+    /** Returns an order that was not sent. The caller must answer it before it adds a request. */
+    Withdrawal withdraw(long requestId, Reason reason) {
+        RequestDecoder request = requests.get(requestId).getRequest();
+        return new Withdrawal(request, getAttributes(request), reason);
+    }
+
     /** Returns whether a later {@link #findUnsentStaleOrders} can find any. */
     boolean mayHaveUnsentOrders() {
         return Math.max(firstUnsentRequestId, firstUnsentOrderRequestId) < getNextRequestId();

@@ -9,12 +9,15 @@ import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.PartitionLists;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Refusal;
+import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.GatewayQueryDecoder;
 import com.wakefield.wex.protocol.codec.LoginAcceptedDecoder;
 import com.wakefield.wex.protocol.codec.LoginEncoder;
 import com.wakefield.wex.protocol.codec.LoginRejectReason;
 import com.wakefield.wex.protocol.codec.LoginRejectedDecoder;
+import com.wakefield.wex.protocol.codec.OrderCreditDecoder;
+import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
@@ -32,6 +35,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2IntHashMap;
+import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a session logged in at some gateway: numbers its logins, resumes its streams and resends its requests. */
@@ -55,6 +59,9 @@ final class SessionConnection implements GatewayConnector.Handler {
     private final ReplayProgress replayProgress = new ReplayProgress();
     private final Refusal refusal = new Refusal();
     private final Timer staleOrderTimer;
+    private final OrderThrottle throttle = new OrderThrottle();
+    private final LongArrayQueue throttledRequestIds = new LongArrayQueue();
+    private final Timer throttleTimer;
     private final ReportDecoder reportDecoder = new ReportDecoder();
     private final DeadlineClock deadlineClock;
     private final TimeReplyDecoder timeReplyDecoder = new TimeReplyDecoder();
@@ -92,6 +99,7 @@ final class SessionConnection implements GatewayConnector.Handler {
         this.retryQueue = retryQueue;
         this.loop = loop;
         this.staleOrderTimer = loop.createTimer(this::withdrawStaleOrders);
+        this.throttleTimer = loop.createTimer(this::withdrawThrottledOrders);
         this.clientId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
         this.replayStart = options.replayStart();
         if (options.tradingDay() != SessionOptions.CURRENT_DAY) {
@@ -145,7 +153,14 @@ final class SessionConnection implements GatewayConnector.Handler {
 
     /** Sends {@code request} if the session is logged in. Otherwise the next login sends it from the retry queue. */
     void send(StoredRequest request) {
-        if (loggedIn) {
+        if (loggedIn
+                && !throttle.tryAcquire(Requests.isCancel(request.getRequest().action()), loop.getNowNs())) {
+            // The caller must have the request ID before the listener gets the answer.
+            throttledRequestIds.addLong(request.getRequest().requestId());
+            if (!throttleTimer.isScheduled()) {
+                throttleTimer.schedule(1);
+            }
+        } else if (loggedIn) {
             retryQueue.send(request, connector.getConnection(), loginNumber);
             connector.onRequestSent();
         } else if (!staleOrderTimer.isScheduled()) {
@@ -157,6 +172,7 @@ final class SessionConnection implements GatewayConnector.Handler {
         closed = true;
         loggedIn = false;
         staleOrderTimer.cancel();
+        throttleTimer.cancel();
         deadlineClock.stop();
         connector.close();
     }
@@ -183,6 +199,7 @@ final class SessionConnection implements GatewayConnector.Handler {
         failedAttemptCount = 0;
         caughtUp = false;
         replayProgress.reset();
+        throttle.setCredit(0, loop.getNowNs());
         deadlineClock.start(connection);
         gatewayFinder.enableQueries(connection, connector.getEndpoint(), options.gateways());
         positions.appendResumeMessages(connection, openingLoginNumbersByPartition::get);
@@ -206,6 +223,8 @@ final class SessionConnection implements GatewayConnector.Handler {
             case LoginAcceptedDecoder.TEMPLATE_ID -> onLoginAccepted(connection, frame);
             case LoginRejectedDecoder.TEMPLATE_ID -> onLoginRejected(frame.decode(new LoginRejectedDecoder()));
             case TimeReplyDecoder.TEMPLATE_ID -> deadlineClock.onReply(frame.decode(timeReplyDecoder));
+            case OrderCreditDecoder.TEMPLATE_ID ->
+                throttle.setCredit(frame.decode(new OrderCreditDecoder()).requestsPerSecond(), loop.getNowNs());
             case GatewayQueryDecoder.TEMPLATE_ID -> gatewayFinder.forwardQuery(frame);
             case StopSendingDecoder.TEMPLATE_ID -> {
                 stopSending();
@@ -281,6 +300,7 @@ final class SessionConnection implements GatewayConnector.Handler {
         Arrays.stream(PartitionLists.decode(frame, accepted)).forEach(unconfirmedPartitions::set);
         session = accepted.session();
         partitionCount = accepted.partitionCount();
+        withdrawThrottledOrders();
         loggedIn = true;
         // From now on, a stream whose start was never received may hold reports of this object's requests.
         replayStart = ReplayStart.START_OF_DAY;
@@ -327,7 +347,15 @@ final class SessionConnection implements GatewayConnector.Handler {
         }
     }
 
+    /** A listener that sends another order for each answer gets that one's answer in a later iteration. */
+    private void withdrawThrottledOrders() {
+        for (int remaining = throttledRequestIds.size(); remaining > 0 && !closed; remaining--) {
+            answerUnavailable(retryQueue.withdraw(throttledRequestIds.removeLong(), Reason.THROTTLED_UNSENT));
+        }
+    }
+
     private void withdrawStaleOrders() {
+        withdrawThrottledOrders();
         retryQueue.findUnsentStaleOrders(getMinCreationNs()).forEach(this::answerUnavailable);
         if (!closed && retryQueue.mayHaveUnsentOrders()) {
             staleOrderTimer.schedule(STALE_ORDER_POLL_INTERVAL_NS);

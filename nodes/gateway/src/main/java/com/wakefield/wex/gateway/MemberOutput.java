@@ -8,6 +8,7 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Refusal;
 import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.OrderCreditEncoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
@@ -71,6 +72,10 @@ final class MemberOutput implements ReportSink {
         if (!hasCapacity()) {
             updateReadInterest();
         }
+    }
+
+    void sendCredit(int requestsPerSecond) {
+        connection.append(new OrderCreditEncoder()).requestsPerSecond(requestsPerSecond);
     }
 
     /** Stops reading the member's requests while any of its routes holds as many as it may. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.gateway.forwarding.RequestCodecs;
+import com.wakefield.wex.gateway.forwarding.SessionCredit;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Requests;
@@ -30,6 +31,7 @@ final class RequestRouter {
     private final SessionRoute[] routes;
     private final boolean readOnly;
     private final boolean isFix;
+    private final SessionCredit credit;
     private final int session;
     private final int loginNumber;
     private final OrderInputEncoder inputEncoder;
@@ -61,6 +63,7 @@ final class RequestRouter {
         this.highestSentOrderIds = new long[routes.length];
         this.readOnly = !account.protocol().isTrading();
         this.isFix = account.protocol().isFix();
+        this.credit = new SessionCredit(output::sendCredit);
         this.session = account.session();
         this.loginNumber = loginNumber;
         this.inputEncoder = codecs.inputEncoder();
@@ -71,6 +74,11 @@ final class RequestRouter {
     /** Routes {@code message}, which may have waited in the member's socket since {@code socketArrivalNs}. */
     void route(OrderRequestDecoder message, long socketArrivalNs) {
         long arrivalNs = startInput(message.queuedUs(), message.deadlineNs(), socketArrivalNs);
+        if (!isFix && message.deadlineNs() != OrderLimits.NO_DEADLINE) {
+            credit.onRequest(
+                    loop.getRunningClock().measureSinceNs(arrivalNs),
+                    loop.getRunningClock().getNowNs());
+        }
         RequestDecoder request = message.request();
         boolean takesOrderId = Requests.checkFormat(request).action() != Action.CANCEL;
         boolean hasValidAttributes = attributes.wrapRequest(message).isValidForOrder();

@@ -9,9 +9,9 @@ import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.SettingsTable;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.replication.log.LogSizes;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.Frames;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.List;
@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One session that sends more than its gateway's CPU can handle. */
 class SaturatedGatewayTest {
@@ -32,9 +33,13 @@ class SaturatedGatewayTest {
 
     private final SimulatedProcess gateway = exchange.getProcess(exchange.getGateway(0));
 
-    @Test
-    @ExpectedFailure(bug = 6, message = "orders accepted in the last 100 ms")
-    void shouldAcceptAsManyOrdersOfAnOverloadAsTheGatewayCanHandle() {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 5_000_000})
+    void shouldAcceptAsManyOrdersOfAnOverloadAsTheGatewayCanHandle(long memberDelayNs) {
+        exchange.getSimulation()
+                .getNetwork()
+                .getLink("member", exchange.getGateway(0).host())
+                .setFixedDelayNs(memberDelayNs);
         TestMember member = exchange.logIn(1);
         // An order and its report take 3.4 microseconds, which allows 290 per millisecond.
         gateway.setReadCostNsPerByte(20);
@@ -51,7 +56,36 @@ class SaturatedGatewayTest {
                         .filter(report -> report.type() == ACCEPTED && report.orderId() > 100 * 690)
                         .count())
                 .as("orders accepted in the last 100 ms")
-                .isGreaterThan(100 * 290 / 2);
+                .isGreaterThan(100 * 290 * 80 / 100);
+    }
+
+    @Test
+    void shouldThrottleNoCancelAndNoOrderAfterTheOverload() {
+        TestMember member = exchange.logIn(1);
+        gateway.setReadCostNsPerByte(20);
+        int orderId = 0;
+        for (int elapsedMs = 0; elapsedMs < 100; elapsedMs++) {
+            for (int count = 0; count < 690; count++) {
+                member.enter(++orderId, ACME, Side.BUY, 1);
+            }
+            member.getSession().cancel(Long.MAX_VALUE, ACME);
+            exchange.runForMs(1);
+        }
+        exchange.runForMs(20);
+
+        assertThat(member.getReportTypes()).hasSize(100 * 691).contains(ReportType.UNAVAILABLE);
+        assertThat(member.getReportTypes())
+                .filteredOn(ReportType.NOT_OPEN::equals)
+                .hasSize(100);
+
+        member.getReports().clear();
+        for (int count = 1; count <= 100 * 100; count++) {
+            member.enter(++orderId, ACME, Side.BUY, 1);
+            exchange.runForMs(count % 100 == 0 ? 1 : 0);
+        }
+        exchange.waitForAnswers(member);
+
+        assertThat(member.getReportTypes()).hasSize(100 * 100).containsOnly(ACCEPTED);
     }
 
     @Test

@@ -1,0 +1,86 @@
+package com.wakefield.wex.gateway.forwarding;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.function.IntConsumer;
+
+/**
+ * The rate at which a gateway can handle one login's requests, once they come faster than that. They would age in the
+ * socket until all were refused, and reading them would take the whole CPU. Only the sender can drop its excess for
+ * free.
+ */
+public final class SessionCredit {
+    /** The rate of an {@code OrderCredit} that ends the limit. */
+    public static final int UNLIMITED = 0;
+
+    private static final long INTERVAL_NS = MILLISECONDS.toNanos(4);
+
+    /** If every request of an interval has waited this long, they are refused anyway. */
+    private static final long START_WAIT_NS = MILLISECONDS.toNanos(4);
+
+    private static final long TARGET_WAIT_NS = MILLISECONDS.toNanos(1);
+
+    /** A session that sends less is not the cause. */
+    private static final int MIN_RATE = 1_000;
+
+    private static final int MAX_RATE = 100_000_000;
+
+    /** An accepted order costs up to about this many times what a refused one does. */
+    private static final int START_DIVISOR = 3;
+
+    private static final double DECREASE_FACTOR = 0.9;
+    private static final double START_INCREASE_FACTOR = 1.15;
+    private static final double INCREASE_FACTOR = 1.03;
+
+    /** Makes the rates of several sessions converge. */
+    private static final int INCREASE = 100;
+
+    /** Further above the credit, the requests were sent before it, or are cancels. */
+    private static final double MAX_COMPLIANT_FACTOR = 1.25;
+
+    private final IntConsumer announcer;
+    private long intervalStartNs;
+    private long minWaitNs;
+    private long previousMinWaitNs;
+    private int requestCount;
+    private double rate = UNLIMITED;
+    private boolean hasDecreased;
+
+    /** {@code announcer} gets the requests per second after each interval with a limit, and {@link #UNLIMITED} once. */
+    public SessionCredit(IntConsumer announcer) {
+        this.announcer = announcer;
+    }
+
+    /** A request has waited {@code waitNs} in the socket. Both times are on the running clock. */
+    public void onRequest(long waitNs, long nowNs) {
+        if (nowNs - intervalStartNs >= INTERVAL_NS) {
+            if (rate != UNLIMITED || minWaitNs > START_WAIT_NS) {
+                updateRate((double) requestCount * SECONDS.toNanos(1) / (nowNs - intervalStartNs));
+            }
+            intervalStartNs = nowNs;
+            previousMinWaitNs = minWaitNs;
+            minWaitNs = Long.MAX_VALUE;
+            requestCount = 0;
+        }
+        minWaitNs = Math.min(minWaitNs, waitNs);
+        requestCount++;
+    }
+
+    private void updateRate(double readRate) {
+        if (rate == UNLIMITED) {
+            if (readRate < START_DIVISOR * MIN_RATE) {
+                return;
+            }
+            rate = readRate / START_DIVISOR;
+            hasDecreased = false;
+        } else if (minWaitNs <= TARGET_WAIT_NS) {
+            double factor = hasDecreased ? INCREASE_FACTOR : START_INCREASE_FACTOR;
+            rate = readRate < rate / 2 ? UNLIMITED : Math.min(MAX_RATE, rate * factor + INCREASE);
+        } else if (readRate < rate * MAX_COMPLIANT_FACTOR && minWaitNs >= previousMinWaitNs) {
+            rate = Math.max(MIN_RATE, Math.min(rate, readRate) * DECREASE_FACTOR);
+            hasDecreased = true;
+        }
+        announcer.accept((int) rate);
+    }
+}
