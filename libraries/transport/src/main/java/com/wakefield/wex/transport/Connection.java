@@ -173,6 +173,11 @@ public final class Connection {
         input.enableQuota();
     }
 
+    /** Makes each iteration read several buffers, because this connection carries the answers to the input of many. */
+    public void enableDraining() {
+        input.enableDraining();
+    }
+
     /** Lets {@code listener} complete fields of the pending output just before each write. */
     public void setWriteListener(Consumer<OutputBuffer> listener) {
         output.setWriteListener(listener);

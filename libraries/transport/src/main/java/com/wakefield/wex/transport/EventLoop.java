@@ -251,6 +251,7 @@ public final class EventLoop implements AutoCloseable {
 
     /** Runs one iteration, waiting up to {@code maxWaitNs} for work. A positive result means that more may be ready. */
     public int runOnce(long maxWaitNs) {
+        frameReader.getBudget().startIteration();
         int workCount = pollNetwork(maxWaitNs > 0 && trySleepForBatch() ? 0 : maxWaitNs);
         for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
             task.run();

@@ -124,9 +124,9 @@ final class InputForwarder {
     void acknowledge(ReplicaLink link, long linkSequence) {
         ReplicaLink primary = locator.getPrimary();
         long replicaQueuedNs = Math.max(link.getQueuedNs(), primary == null ? 0 : primary.getQueuedNs());
-        long readDurationNs =
-                loop.getRunningClock().measureSinceNs(link.getConnection().getReadStartNs());
-        window.acknowledge(linkSequence, Math.max(replicaQueuedNs, readDurationNs));
+        Connection connection = link.getConnection();
+        long readDurationNs = loop.getRunningClock().measureSinceNs(connection.getReadStartNs());
+        window.acknowledge(linkSequence, Math.max(replicaQueuedNs, readDurationNs), connection.getArrivalNs());
     }
 
     private boolean recordCredit(boolean hasCredit) {

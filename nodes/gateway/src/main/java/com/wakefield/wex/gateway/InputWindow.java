@@ -170,8 +170,11 @@ final class InputWindow {
         }
     }
 
-    /** The inputs up to {@code linkSequence} are answered. The nodes have measured a wait of {@code queuedNs}. */
-    void acknowledge(long linkSequence, long queuedNs) {
+    /**
+     * The inputs up to {@code linkSequence} are answered, not before {@code arrivalNs}. The nodes have measured a wait
+     * of {@code queuedNs}.
+     */
+    void acknowledge(long linkSequence, long queuedNs, long arrivalNs) {
         if (linkSequence >= inputs.getTailSequence()) {
             throw new ProtocolException("linkSequence " + linkSequence + " was never sent");
         }
@@ -190,7 +193,7 @@ final class InputWindow {
             frames.removeHead();
         }
         long runningNs = loop.getRunningClock().getNowNs();
-        detectPause(runningNs);
+        detectPause(runningNs, arrivalNs);
         long latencyNs = delayController.onAcknowledge(linkSequence, runningNs);
         if (latencyNs >= 0) {
             loop.getStageLatencies().record(Stage.PARTITION, latencyNs);
@@ -204,13 +207,16 @@ final class InputWindow {
                 runningNs);
     }
 
-    /** Since the previous call, this process may have been paused, or the partition silent. */
-    private void detectPause(long runningNs) {
+    /**
+     * Since the previous call, this process may have been paused, or the partition silent until {@code silenceEndNs}.
+     */
+    private void detectPause(long runningNs, long silenceEndNs) {
         long startNs = Math.max(pauseCheckNs, loop.getNowNs() - limits.getMaxDelayNs());
         long intervalNs = loop.getRunningClock().measureSinceNs(startNs);
+        long silenceNs = Math.max(0, intervalNs - loop.getRunningClock().measureSinceNs(silenceEndNs));
         long ownPauseNs = loop.getNowNs() - startNs - intervalNs;
         congestionWindow.onPause(
-                ownPauseNs + Math.min(intervalNs, delayController.getQueueDelayNs(runningNs)), runningNs);
+                ownPauseNs + Math.min(silenceNs, delayController.getQueueDelayNs(runningNs)), runningNs);
         pauseCheckNs = loop.getNowNs();
     }
 
@@ -249,7 +255,7 @@ final class InputWindow {
         connection.flushUnlessPaced();
         if (connection.isWriteBlocked() && !wasBlocked) {
             long runningNs = loop.getRunningClock().getNowNs();
-            detectPause(runningNs);
+            detectPause(runningNs, loop.getEarliestArrivalNs());
             congestionWindow.onWriteBlocked(totalCost, runningNs);
         }
     }

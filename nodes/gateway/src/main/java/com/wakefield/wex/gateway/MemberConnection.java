@@ -57,6 +57,9 @@ final class MemberConnection implements ConnectionHandler {
     /** Above any member's round trip, and far below the time that a stopping process has for its drain. */
     private static final long STOP_SENDING_TIMEOUT_NS = MILLISECONDS.toNanos(250);
 
+    /** The client library asks for the time twice a second, so its idle session then needs no heartbeats. */
+    private static final long TIMED_HEARTBEAT_INTERVAL_NS = MILLISECONDS.toNanos(750);
+
     private final EventLoop loop;
     private final Directory directory;
     private final List<PartitionClient> partitions;
@@ -331,6 +334,9 @@ final class MemberConnection implements ConnectionHandler {
     }
 
     private void answerTimeRequest(TimeRequestDecoder request) {
+        if (login != null && !account.protocol().isFix()) {
+            connection.setHeartbeatIntervalNs(TIMED_HEARTBEAT_INTERVAL_NS);
+        }
         connection
                 .append(timeReplyEncoder)
                 .clientTimeNs(request.clientTimeNs())

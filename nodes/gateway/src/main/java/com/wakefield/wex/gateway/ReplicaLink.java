@@ -196,6 +196,7 @@ final class ReplicaLink implements ConnectionHandler {
     @Override
     public void onOpen(Connection connection) {
         connection.prioritize();
+        connection.enableDraining();
         for (int replicaIndex : route.subList(1, route.size())) {
             connection.append(new ForwardLinkEncoder()).replicaIndex((short) replicaIndex);
         }

@@ -1,7 +1,5 @@
 package com.wakefield.wex.transport.tcp;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.transport.ArrivalEstimator;
 import com.wakefield.wex.transport.Connection;
@@ -12,10 +10,9 @@ import java.util.function.Consumer;
 
 /** The receiving half of a connection: reads its socket within a quota, and bounds when the input arrived. */
 public final class ConnectionInput {
-    /** A small part of the queue limit, and many times the cost of a system call. */
-    private static final long QUOTA_TIME_SLICE_NS = MICROSECONDS.toNanos(200);
-
     private static final int QUOTA_READ_LENGTH = 4 * 1024;
+
+    private static final int MAX_DRAIN_READ_COUNT = 8;
 
     private final EventLoop loop;
     private final Socket socket;
@@ -27,6 +24,8 @@ public final class ConnectionInput {
     private int maxFrameLength;
     private boolean enabled = true;
     private boolean hasQuota;
+    private int maxReadCount = 1;
+    private boolean hasFilledBuffer;
     private long readStartNs;
     private int stepLength;
 
@@ -50,6 +49,10 @@ public final class ConnectionInput {
 
     public void enableQuota() {
         hasQuota = true;
+    }
+
+    public void enableDraining() {
+        maxReadCount = MAX_DRAIN_READ_COUNT;
     }
 
     public boolean isEnabled() {
@@ -77,17 +80,25 @@ public final class ConnectionInput {
     /** Reads the socket, and passes each complete frame to the handler. */
     public void readFrames() throws IOException {
         long startNs = loop.refreshTime();
-        int readLength;
+        int readCount = 0;
         do {
-            readLength = frameReader.readFrames(socket, partialFrame, this);
-        } while (hasQuota
-                && readLength == QUOTA_READ_LENGTH
-                && enabled
-                && connection.isOpen()
-                && loop.refreshTime() - startNs < QUOTA_TIME_SLICE_NS);
+            frameReader.readFrames(socket, partialFrame, this);
+        } while (hasFilledBuffer && enabled && connection.isOpen() && mayReadAgain(++readCount, startNs));
         if (enabled && connection.isOpen()) {
             arrivalEstimator.onReadEnd(socket);
         }
+    }
+
+    private boolean mayReadAgain(int readCount, long startNs) {
+        long nowNs = loop.refreshTime();
+        if (!hasQuota) {
+            return readCount < maxReadCount;
+        }
+        boolean isWithinSlice = nowNs - startNs < frameReader.getBudget().getSliceNs();
+        if (!isWithinSlice) {
+            frameReader.getBudget().onBacklog();
+        }
+        return isWithinSlice;
     }
 
     Connection getConnection() {
@@ -105,6 +116,7 @@ public final class ConnectionInput {
     void onRead(int length, boolean filledBuffer) {
         readStartNs = loop.getNowNs();
         stepLength = 0;
+        hasFilledBuffer = filledBuffer;
         arrivalEstimator.onRead(length, filledBuffer);
     }
 

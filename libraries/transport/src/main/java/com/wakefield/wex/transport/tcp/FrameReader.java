@@ -20,6 +20,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class FrameReader {
     private final Supplier<FrameCompressor> compressor;
     private final Frame frame = new Frame();
+    private final ReadBudget budget = new ReadBudget();
     private ByteBuffer byteBuffer = ByteBuffer.allocateDirect(0);
     private final UnsafeBuffer buffer = new UnsafeBuffer(byteBuffer);
 
@@ -33,8 +34,12 @@ public final class FrameReader {
         this.compressor = compressor;
     }
 
-    /** Reads {@code socket} once, passes each complete frame to {@code input}, and returns the length read. */
-    int readFrames(Socket socket, PartialFrame partialFrame, ConnectionInput input) throws IOException {
+    public ReadBudget getBudget() {
+        return budget;
+    }
+
+    /** Reads {@code socket} once, and passes each complete frame to {@code input}. */
+    void readFrames(Socket socket, PartialFrame partialFrame, ConnectionInput input) throws IOException {
         int capacity = input.getMaxFrameLength();
         if (byteBuffer.capacity() < capacity) {
             byteBuffer = ByteBuffer.allocateDirect(capacity);
@@ -52,7 +57,6 @@ public final class FrameReader {
         int limit = byteBuffer.position();
         int offset = dispatchFrames(buffer, limit, input);
         savePartialFrame(partialFrame, offset, limit - offset);
-        return readLength;
     }
 
     /** Passes on the complete frames before {@code limit}, and returns the offset after them. */
