@@ -14,7 +14,7 @@ Another break may have removed the previous trade, so the input names the number
 A break inside a running auction has no effect either, instead of joining the deferred cancels: the command reads the result and repeats.
 The reference book keeps every trade and ignores the input's ordinals, so the property test checks the lookup too.
 
-**The filled quantity falls.** Otherwise FIX's CumQty and the matcher's total would differ, and a replace to 100 shares would open fewer than OrderQty less CumQty.
+**The filled quantity stays.** The first version lowered it, to keep FIX's OrderQty equal to CumQty plus LeavesQty. That was [bug 460](bugs/460-replace-reopens-broken-shares.md).
 
 **ITCH shows an auction as one cross** under its last match ID. A `B` with one trade's ID would remove either nothing or everything, so the matcher keeps 32 bytes per auction,
 and the feed breaks the cross and repeats the rest.

@@ -24,7 +24,7 @@ class TradeBreakTest extends EngineFixture {
                 .containsExactly("BROKEN #1 30@10.00 leaves=70", "BROKEN #1 30@10.00 leaves=0");
         assertThat(bookChanges).endsWith("broken match=1007");
         assertThat(engine.findBook(ACME).getVolume()).isZero();
-        assertThat(replaceBuy(1, 2, 100, "10.00")).containsExactly("REPLACED #2 100@10.00 leaves=100");
+        assertThat(replaceBuy(1, 2, 100, "10.00")).containsExactly("REPLACED #2 100@10.00 leaves=70");
     }
 
     @Test

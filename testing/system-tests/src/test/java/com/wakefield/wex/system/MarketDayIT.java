@@ -88,7 +88,8 @@ class MarketDayIT extends SystemTestBase {
             }
             loads.forEach(WexProcess::expectSuccess);
             assertThat(member.getReports())
-                    .flatMap(report -> report.getOptionalString(TradingSessionSubID.FIELD).stream().toList())
+                    .flatMap(report -> report.getOptionalString(TradingSessionSubID.FIELD).stream()
+                            .toList())
                     .containsExactly("AUCTION", "AUCTION", "AUCTION", "AUCTION");
             assertThat(member.getRejectsAndResets()).isEmpty();
         }
@@ -142,17 +143,22 @@ class MarketDayIT extends SystemTestBase {
     private void breakTrade() {
         sendFixOrder(Side.BUY, 20, "OLDCO", "10", TimeInForce.DAY);
         waitForFixFills("9.90", "21.00", "9.90");
-        String matchId = getFix().listValues(ExecType.TRADE, SecondaryExecID.FIELD).get(2);
+        String matchId =
+                getFix().listValues(ExecType.TRADE, SecondaryExecID.FIELD).get(2);
 
         runWex("admin break-trade --dir D " + matchId);
         runWex("admin break-trade --dir D " + matchId);
 
         startWex("admin break-trade --dir D 999999000").expectFailure("no trade of the current trading day");
-        waitWhileReadingItch("the break", () -> !getItch().getBrokenMatchNumbers().isEmpty()
-                && !getFix().listValues(ExecType.TRADE_CANCEL, ExecRefID.FIELD).isEmpty());
+        waitWhileReadingItch(
+                "the break",
+                () -> !getItch().getBrokenMatchNumbers().isEmpty()
+                        && !getFix().listValues(ExecType.TRADE_CANCEL, ExecRefID.FIELD)
+                                .isEmpty());
         assertThat(getItch().getBrokenMatchNumbers()).containsExactly(Long.parseLong(matchId));
         assertThat(getFix().listValues(ExecType.TRADE_CANCEL, ExecRefID.FIELD))
-                .containsExactly(getFix().listValues(ExecType.TRADE, ExecID.FIELD).get(2));
+                .containsExactly(
+                        getFix().listValues(ExecType.TRADE, ExecID.FIELD).get(2));
         assertThat(runWex("order reports --dir D --session 6")).contains("broken session=6");
     }
 
@@ -242,7 +248,8 @@ class MarketDayIT extends SystemTestBase {
     private void reopenAtOnce(String symbol) {
         runWex("admin halt --dir D " + symbol);
         runWex("admin resume --dir D " + symbol + " --auction-in 0.1");
-        WexProcess.waitUntil("the reopening", () -> runWex("book " + symbol + " --dir D").contains("trading"));
+        WexProcess.waitUntil(
+                "the reopening", () -> runWex("book " + symbol + " --dir D").contains("trading"));
     }
 
     private void enterOrder(String arguments) {
@@ -250,8 +257,8 @@ class MarketDayIT extends SystemTestBase {
     }
 
     private void sendFixOrder(char side, int quantity, String symbol, String price, char timeInForce) {
-        getFix().addOrderFields(
-                Map.of(Symbol.FIELD, symbol, Price.FIELD, price, TimeInForce.FIELD, Character.toString(timeInForce)));
+        getFix().addOrderFields(Map.of(
+                Symbol.FIELD, symbol, Price.FIELD, price, TimeInForce.FIELD, Character.toString(timeInForce)));
         getFix().sendOrderUntilNotBusy("order-" + getFix().getReports().size(), side, quantity);
     }
 
@@ -264,7 +271,8 @@ class MarketDayIT extends SystemTestBase {
     }
 
     private void waitForItchEvent(String symbol, String event) {
-        waitWhileReadingItch(symbol + " " + event, () -> getItch().listAuctionEvents(symbol).contains(event));
+        waitWhileReadingItch(
+                symbol + " " + event, () -> getItch().listAuctionEvents(symbol).contains(event));
     }
 
     private void waitWhileReadingItch(String description, Callable<Boolean> condition) {

@@ -60,10 +60,7 @@ final class Portfolio {
                 applyEvent(report);
                 positionsBySymbol.addAndGet(report.symbol(), getSignedQuantity(report));
             }
-            case BROKEN -> {
-                applyEvent(report);
-                positionsBySymbol.addAndGet(report.symbol(), -getSignedQuantity(report));
-            }
+            case BROKEN -> positionsBySymbol.addAndGet(report.symbol(), -getSignedQuantity(report));
             default -> {}
         }
     }
@@ -100,7 +97,7 @@ final class Portfolio {
             order = new TrackedOrder(event.session(), event.firstOrderId(), event.symbol(), event.side(), 0, 0);
             addOrder(order);
         }
-        // A break can name a closed order, and so can any event after a void report has closed it.
+        // After a loss of reports, the stream can name an order that a void report has closed.
         if (order != null) {
             order.applyEvent(event);
             if (order.getLeavesQuantity() == 0) {

@@ -54,7 +54,7 @@ public final class TrackedOrder {
         return leavesQuantity;
     }
 
-    /** Returns the shares that count toward a replace's total: those of its fills that are not broken. */
+    /** Returns the shares that count toward a replace's total: all that have traded, in broken trades too. */
     public int getExecutedQuantity() {
         return Math.max(0, totalQuantity - leavesQuantity);
     }
@@ -92,7 +92,7 @@ public final class TrackedOrder {
             accepted = true;
             price = event.price();
             totalQuantity = event.quantity();
-        } else if (type == ReportType.CANCELED || type == ReportType.BROKEN) {
+        } else if (type == ReportType.CANCELED) {
             totalQuantity -= event.quantity();
         }
         leavesQuantity = event.leavesQuantity();

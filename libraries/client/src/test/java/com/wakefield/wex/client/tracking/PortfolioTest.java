@@ -16,7 +16,7 @@ class PortfolioTest {
     private final Portfolio portfolio = new Portfolio();
 
     @Test
-    void shouldCountABrokenFillNeitherForThePositionNorForAReplace() {
+    void shouldCountABrokenFillForAReplaceButNotForThePosition() {
         applyReport(ReportType.ACCEPTED, 1_000, 1_000);
         applyReport(ReportType.FILLED, 50, 950);
         applyReport(ReportType.FILLED, 900, 50);
@@ -24,7 +24,7 @@ class PortfolioTest {
         applyReport(ReportType.BROKEN, 900, 50);
 
         TrackedOrder order = portfolio.getOrders(ACME).get(0);
-        assertThat(order.getExecutedQuantity()).isEqualTo(50);
+        assertThat(order.getExecutedQuantity()).isEqualTo(950);
         assertThat(order.getLeavesQuantity()).isEqualTo(50);
         assertThat(portfolio.getPosition(ACME)).isEqualTo(-50);
     }

@@ -5,7 +5,6 @@ import com.wakefield.wex.matching.MarketState;
 import com.wakefield.wex.matching.OrderBook;
 import com.wakefield.wex.matching.ReportWriter;
 import com.wakefield.wex.matching.book.Book;
-import com.wakefield.wex.matching.book.Order;
 import com.wakefield.wex.matching.book.RecordPool;
 import com.wakefield.wex.matching.volatility.BandControl;
 import com.wakefield.wex.matching.volatility.ShortSaleControl;
@@ -58,12 +57,10 @@ public final class TradeBreaker {
         bands.onTradeBroken(book, tradeBreak.tradeNumber(), trade.price(), trade.quantity());
     }
 
+    /** The order keeps its filled quantity, or a replace that is in flight would open the broken shares again. */
     private void reportBreak(OrderBook book, ReportDecoder fill) {
         int handle = state.orderIndex.find(fill.session(), fill.firstOrderId());
         long openOrder = handle == RecordPool.NULL ? ReportWriter.NO_ORDER : state.orders.getAddress(handle);
-        if (openOrder != ReportWriter.NO_ORDER) {
-            Order.setFilledQuantity(openOrder, Order.getFilledQuantity(openOrder) - fill.quantity());
-        }
         reports.reportBroken(state.getSession(fill.session()), book.getAddress(), fill, openOrder);
     }
 }

@@ -108,9 +108,7 @@ final class TradeCancelProcessor {
         return index;
     }
 
-    /**
-     * The shares do not reopen, so an open order's OrderQty falls with its CumQty, and a filled one becomes canceled.
-     */
+    /** The shares do not reopen, so OrderQty and LeavesQty stay, and a filled order becomes canceled. */
     static void removeBrokenShares(OrderTable orders, long firstOrderId, int quantity, int price) {
         Order order = orders.findByFirstOrderId(firstOrderId);
         if (order == null) {
@@ -122,7 +120,7 @@ final class TradeCancelProcessor {
                 .filledQuantity(current.filledQuantity() - quantity)
                 .filledNotional(current.filledNotional() - (long) quantity * price);
         if (order.isOpen()) {
-            update.quantity(current.quantity() - quantity).status(getOpenStatus(current));
+            update.status(getOpenStatus(current));
         } else if (current.status() == OrdStatusValues.Filled) {
             update.status((byte) OrdStatusValues.Canceled);
         }
@@ -146,6 +144,9 @@ final class TradeCancelProcessor {
                     order.read().buffer(),
                     order.read().offset(),
                     FixOrderDecoder.ENCODED_LENGTH);
+        }
+        if (cause.reportType() == ReportType.BROKEN) {
+            message.order().exchangeOrderId(cause.exchangeOrderId());
         }
         long index = outbox.sendReport(session, new Frame().wrap(buffer, 0), true);
         session.routes.assignRoute(index, session.routes.findRouteNumber(fill.messageIndex()));

@@ -135,7 +135,7 @@ class RecoveryNoticeTest {
 
         for (int session : List.of(TRADER, DROP_COPY)) {
             assertThat(formatLastMessage(session))
-                    .contains("|17=1-0-4|19=1-0-2|150=H|39=1|", "|38=70|", "|151=50|14=20|", "|32=30|", "|5001=4|");
+                    .contains("|17=1-0-4|19=1-0-2|150=H|39=1|", "|38=100|", "|151=50|14=20|", "|32=30|", "|5001=4|");
         }
     }
 

@@ -471,7 +471,6 @@ public final class ReferenceBook {
                 order.orderId = fill.orderId();
                 order.exchangeOrderId = fill.exchangeOrderId();
             }
-            order.filledQuantity -= fill.quantity();
             beginEvent(ReportType.BROKEN, order, fill.quantity())
                     .price(fill.price())
                     .matchId(fill.matchId())

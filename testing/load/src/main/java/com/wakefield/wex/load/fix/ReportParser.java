@@ -21,6 +21,7 @@ import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
+import org.agrona.collections.Long2LongCounterMap;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,10 @@ final class ReportParser {
     private final UnsafeBuffer buffer = Reports.allocateFrame(encoder);
     private final ReportDecoder report = new Frame().wrap(buffer, 0).decode(new ReportDecoder());
     private final ClOrdIdFormat clOrdIds = new ClOrdIdFormat();
+
+    /** By OrderID, the shares that are in neither CumQty nor LeavesQty. */
+    private final Long2LongCounterMap brokenQuantities = new Long2LongCounterMap(0);
+
     private final int session;
 
     ReportParser(int session) {
@@ -132,6 +137,10 @@ final class ReportParser {
                 .leavesQuantity(fields.getDecimal(FIX44Tags.LeavesQty, 0))
                 // Rounded up, so that no feed is expected to show the event before it happened.
                 .timestampNs(MILLISECONDS.toNanos(fields.getEpochMilli(FIX44Tags.TransactTime) + 1) - 1);
+        if (report.reportType() == ReportType.BROKEN) {
+            brokenQuantities.addAndGet(
+                    getOptionalNumber(fields, FIX44Tags.OrderID), fields.getDecimal(FIX44Tags.LastQty, 0));
+        }
         if (isTrade(report.reportType())) {
             encoder.quantity(fields.getDecimal(FIX44Tags.LastQty, 0))
                     .price(fields.getPrice(FIX44Tags.LastPx))
@@ -141,13 +150,16 @@ final class ReportParser {
                                     ? Liquidity.AUCTION
                                     : Liquidity.get((short) getOptionalNumber(fields, FIX44Tags.LastLiquidityInd)));
         } else {
+            int brokenQuantity = (int) brokenQuantities.get(getOptionalNumber(fields, FIX44Tags.OrderID));
             if (report.reportType() == ReportType.REPLACED
                     && report.leavesQuantity() == 0
+                    && brokenQuantity == 0
                     && fields.getDecimal(FIX44Tags.OrderQty, 0) != fields.getDecimal(FIX44Tags.CumQty, 0)) {
                 throw InvalidFieldException.forValue(FIX44Tags.OrderQty, "CumQty in a replace that closes its order");
             }
-            int filledQuantity =
-                    report.reportType() == ReportType.CANCELED ? fields.getDecimal(FIX44Tags.CumQty, 0) : 0;
+            int filledQuantity = report.reportType() == ReportType.CANCELED
+                    ? fields.getDecimal(FIX44Tags.CumQty, 0) + brokenQuantity
+                    : 0;
             encoder.quantity(fields.getDecimal(FIX44Tags.OrderQty, 0) - filledQuantity)
                     .price(fields.hasField(FIX44Tags.Price) ? fields.getPrice(FIX44Tags.Price) : 0);
         }
