@@ -17,3 +17,9 @@ test=gateway.DeadlineTest#shouldRefuseNothingWhileAMachineIsStoppedHalfOfTheTime
 test=gateway.DeadlineTest#shouldLetOnlyTheFirstOrdersOfAStallOfBothBackupsWaitItOut \
   define_mutation forward-into-a-stall QueueDelayController \
   'return getOldestAgeNs(nowNs) - pathDelayNs > MAX_QUEUED_NS;' 'return false;'
+test=testsupport.FlushPolicyTest#shouldHoldOutputBackForLessThanTheQueueLimitAtAnyLoadAndDistance \
+  define_mutation hold-output-without-a-limit FlushPolicy \
+  'prioritized ? MAX_PRIORITIZED_INTERVAL_NS : MAX_ORDINARY_INTERVAL_NS' 'Long.MAX_VALUE'
+test=testsupport.FlushPolicyTest#shouldCombineWritesOfManyConnectionsOnAFastNetwork \
+  define_mutation never-write-held-output FlushScheduler \
+  'deadlineNs = Math.min(deadlineNs, dueNs);' ''
