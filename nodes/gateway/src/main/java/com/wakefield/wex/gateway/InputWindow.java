@@ -17,7 +17,6 @@ import com.wakefield.wex.transport.QueueDelayController;
 import com.wakefield.wex.transport.SlotQueue;
 import com.wakefield.wex.transport.StageLatencies.Stage;
 import com.wakefield.wex.transport.timing.OrderLimits;
-import com.wakefield.wex.transport.timing.RunningClock;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -55,9 +54,6 @@ final class InputWindow {
     private final QueueDelayController delayController = new QueueDelayController();
     private final SlotQueue inputs = new SlotQueue(SLOT_LENGTH, INITIAL_SLOT_COUNT, 1);
     private final InputSlots frames = new InputSlots(inputs);
-
-    /** Each answer ends a step of this clock, so the partition's silences are its pauses. */
-    private final RunningClock answerClock = new RunningClock(0);
 
     private final CongestionWindow congestionWindow = new CongestionWindow();
     private final Frame frame = new Frame();
@@ -199,12 +195,7 @@ final class InputWindow {
             loop.getStageLatencies().record(Stage.PARTITION, latencyNs);
         }
         congestionWindow.onAnswer(
-                costAtSend,
-                totalCost,
-                runningNs - sendNs,
-                Math.max(queuedNs, measureNetworkQueueNs(runningNs)),
-                heldSequence > linkSequence,
-                runningNs);
+                costAtSend, totalCost, runningNs - sendNs, queuedNs, heldSequence > linkSequence, runningNs);
     }
 
     /**
@@ -214,20 +205,11 @@ final class InputWindow {
         long startNs = Math.max(pauseCheckNs, loop.getNowNs() - limits.getMaxDelayNs());
         long intervalNs = loop.getRunningClock().measureSinceNs(startNs);
         long silenceNs = Math.max(0, intervalNs - loop.getRunningClock().measureSinceNs(silenceEndNs));
+        long lateNs =
+                Math.max(0, getOldestAgeNs() - delayController.getEstimator().getBaseRoundTripNs());
         long ownPauseNs = loop.getNowNs() - startNs - intervalNs;
-        congestionWindow.onPause(
-                ownPauseNs + Math.min(silenceNs, delayController.getQueueDelayNs(runningNs)), runningNs);
+        congestionWindow.onPause(ownPauseNs + Math.min(silenceNs, lateNs), runningNs);
         pauseCheckNs = loop.getNowNs();
-    }
-
-    /**
-     * No node measures a queue in the network, but answers keep arriving late. Jitter looks the same, so that counts as
-     * a queue only from the queue limit on.
-     */
-    private long measureNetworkQueueNs(long runningNs) {
-        answerClock.advanceTo(runningNs);
-        long lateNs = answerClock.measureSinceNs(runningNs - delayController.getQueueDelayNs(runningNs));
-        return lateNs > OrderLimits.MAX_QUEUED_NS ? lateNs : 0;
     }
 
     private int getSize() {

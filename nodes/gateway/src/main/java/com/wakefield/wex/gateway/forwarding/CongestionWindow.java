@@ -32,6 +32,13 @@ public final class CongestionWindow {
     private static final int DRAIN_FACTOR = 3;
 
     private static final long PAUSE_RETENTION_NS = MILLISECONDS.toNanos(2_000);
+
+    /** Where pauses occur, a shorter queue is left alone: the primary refuses nothing for it, and a limit would. */
+    private static final long OVERLOAD_QUEUE_NS = MICROSECONDS.toNanos(3_500);
+
+    private static final long IDLE_QUEUE_NS = TARGET_QUEUE_NS / 2;
+    private static final long NO_QUEUE = Long.MAX_VALUE;
+    private static final long LIMITING = Long.MIN_VALUE;
     private static final int UNLIMITED = Integer.MAX_VALUE;
     private static final int RESTART_FACTOR = 4;
 
@@ -40,8 +47,8 @@ public final class CongestionWindow {
     private long pauseNs;
     private long pauseEndNs;
 
-    /** Since when every answer has shown a queue, in the partition or at this gateway. */
-    private long queueStartNs = Long.MAX_VALUE;
+    /** Since when every answer has shown a queue, or {@link #LIMITING} from the first decrease until no input waits. */
+    private long queueStartNs = NO_QUEUE;
 
     /** Returns the limit while the oldest input in flight has the age {@code oldestAgeNs}. */
     public int getSize(long oldestAgeNs) {
@@ -64,18 +71,26 @@ public final class CongestionWindow {
     public void onAnswer(int costAtSend, int cost, long latencyNs, long queuedNs, boolean wasFull, long nowNs) {
         long pathNs = Math.max(0, latencyNs - queuedNs);
         long targetSize = MIN_SIZE + costAtSend * (pathNs + TARGET_QUEUE_NS) / Math.max(1, pathNs + queuedNs);
-        if (queuedNs > TARGET_QUEUE_NS) {
+        long recentPauseNs = getRecentPauseNs(nowNs);
+        boolean isLimiting = queueStartNs == LIMITING;
+        if (queuedNs > (isLimiting || recentPauseNs == 0 ? TARGET_QUEUE_NS : OVERLOAD_QUEUE_NS)) {
             queueStartNs = Math.min(queueStartNs, nowNs);
-            if ((wasFull || cost >= costAtSend) && nowNs - queueStartNs >= DRAIN_FACTOR * getRecentPauseNs(nowNs)) {
+            if ((wasFull || cost >= costAtSend) && queueStartNs <= nowNs - DRAIN_FACTOR * recentPauseNs) {
                 setSize(targetSize);
+                queueStartNs = LIMITING;
                 isSlowStart = false;
             }
         } else if (!wasFull) {
-            queueStartNs = Long.MAX_VALUE;
+            queueStartNs = NO_QUEUE;
             setSize(2L * size);
         } else {
+            if (!isLimiting && queuedNs <= TARGET_QUEUE_NS) {
+                queueStartNs = NO_QUEUE;
+            }
+            // On a path with pauses, a size that fits the mean latency can leave the bottleneck idle for good.
+            boolean doubles = isSlowStart || (recentPauseNs > 0 && queuedNs < IDLE_QUEUE_NS);
             long doubledSize = MIN_SIZE + 2L * costAtSend;
-            setSize(Math.max(size, isSlowStart ? doubledSize : Math.min(doubledSize, targetSize)));
+            setSize(Math.max(size, doubles ? doubledSize : Math.min(doubledSize, targetSize)));
         }
     }
 
@@ -106,8 +121,7 @@ public final class CongestionWindow {
     public void restart(int cost) {
         setSize(Math.min(size, MIN_SIZE + (long) RESTART_FACTOR * cost));
         isSlowStart = true;
-        // This backlog is known to be long.
-        pauseNs = 0;
+        queueStartNs = LIMITING;
     }
 
     private long getRecentPauseNs(long nowNs) {
