@@ -54,6 +54,8 @@ final class SpinningExecutor implements Executor, AutoCloseable {
                     LockSupport.park();
                 }
                 parked = false;
+            } else {
+                Thread.onSpinWait();
             }
         }
     }
