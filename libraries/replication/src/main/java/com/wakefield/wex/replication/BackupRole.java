@@ -43,6 +43,7 @@ final class BackupRole {
     private long primaryStoredPosition;
     private long primarySavedPosition;
     private long acknowledgedPosition;
+    private static final boolean PEER = !Boolean.getBoolean("x.nopeer");
 
     BackupRole(
             ReplicaState state,
@@ -223,7 +224,7 @@ final class BackupRole {
                 // The other backup can do without: the primary tells it later.
                 if (peer == currentPrimary
                         || (journal.isSyncedBeforeAck()
-                                && peer.hasRole(ReplicaRole.BACKUP)
+                                && PEER && peer.hasRole(ReplicaRole.BACKUP)
                                 && !peer.getConnection().isWriteBlocked())) {
                     peer.getConnection()
                             .append(ackEncoder)

@@ -53,6 +53,10 @@ final class SegmentPreallocator {
             writeSpareFile(journal.getDirectory(), 0);
             directory.installSegment(SPARE_FILE_NAME, journal.getEndPosition());
         }
+        for (int i = 1; segmentLength == 64 << 20 && i <= Integer.getInteger("x.reserve", 0); i++) {
+            writeSpareFile(journal.getDirectory(), 0);
+            directory.installSegment(SPARE_FILE_NAME, (long) i * segmentLength);
+        }
         onAppended(journal.getEndPosition());
     }
 
@@ -76,7 +80,7 @@ final class SegmentPreallocator {
             nextCheckPosition = Long.MAX_VALUE;
             Runnable task = () -> {
                 evictSegmentsBefore(directory.getSegmentPosition(newEndPosition));
-                writeSpareFile(directory, newEndPosition);
+                if (directory.isMissing(newEndPosition + segmentLength)) writeSpareFile(directory, newEndPosition);
             };
             failures.execute(Job.PREALLOCATION, worker, task, this::installSpareFile, this::awaitNextSegment);
         }
@@ -116,7 +120,7 @@ final class SegmentPreallocator {
         long previousUsedLength = endPosition.get() - startPosition;
         for (long fileOffset = file.getSize(); fileOffset < segmentLength; fileOffset += zeros.limit()) {
             long usedLength = endPosition.get() - startPosition;
-            if (usedLength >= segmentLength / 4 * 3L || (surging && !isDirect)) {
+            if (usedLength >= segmentLength / 4 * 3L || (surging && (!isDirect || Boolean.getBoolean("x.sparse")))) {
                 return;
             }
             // A burst of zeros would delay the syncs. While the journal is idle there are none.
