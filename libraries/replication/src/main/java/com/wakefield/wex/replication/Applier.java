@@ -16,7 +16,7 @@ final class Applier<S extends StateMachine> {
     static final int MAX_CURRENT_LAG_BYTES = 512 * 1024;
 
     /** About 200 orders, or 100 us. The event loop replicates between slices, so a backlog delays no later commit. */
-    private static final int SLICE_LENGTH = Integer.getInteger("x.slice", 4096);
+    private static final int SLICE_LENGTH = 4 * 1024;
 
     private static final int HASH_HISTORY_LENGTH = 4096;
 

@@ -43,7 +43,6 @@ final class BackupRole {
     private long primaryStoredPosition;
     private long primarySavedPosition;
     private long acknowledgedPosition;
-    private static final boolean PEER = !Boolean.getBoolean("x.nopeer");
 
     BackupRole(
             ReplicaState state,
@@ -224,7 +223,7 @@ final class BackupRole {
                 // The other backup can do without: the primary tells it later.
                 if (peer == currentPrimary
                         || (journal.isSyncedBeforeAck()
-                                && PEER && peer.hasRole(ReplicaRole.BACKUP)
+                                && peer.hasRole(ReplicaRole.BACKUP)
                                 && !peer.getConnection().isWriteBlocked())) {
                     peer.getConnection()
                             .append(ackEncoder)

@@ -67,7 +67,6 @@ final class PrimaryRole {
      */
     void start(long historyId) {
         state.setRole(ReplicaRole.PRIMARY);
-        storage.getSyncer().setLazy(Long.getLong("x.lazy", 0) * 1000);
         timedPosition = 0;
         electionNs = loop.getNowNs();
         firstEntrySaved = false;

@@ -125,8 +125,8 @@ final class NodeRunner {
 
         HttpServices httpServices = startHttpServices(knownNames);
         NodeMonitor monitor = httpServices.getMonitor();
-        SpinningExecutor matcherExecutor = nodeConfig.kind() == NodeKind.REPLICA && cpuPlan.hasMatcherThreads() && !Boolean.getBoolean("x.nomatcher")
-                ? new SpinningExecutor("matcher", 500_000)
+        SpinningExecutor matcherExecutor = nodeConfig.kind() == NodeKind.REPLICA && cpuPlan.hasMatcherThreads()
+                ? new SpinningExecutor("matcher", spinNs)
                 : null;
         Optional<PortWatchdog> watchdog = nodeConfig.kind() == NodeKind.FIX_GATEWAY && siteRole == SiteFile.Role.ACTIVE
                 ? PortWatchdog.tryStart(loop, nodeConfig.getEndpoint(Service.FIX))

@@ -45,8 +45,6 @@ public final class JournalSyncer implements AutoCloseable {
     private long lastRecordSyncNs;
     private boolean recordDirty;
     private boolean recording;
-    public long lazyNs;
-    public void setLazy(long ns) { lazyNs = ns; writer.lazy = ns > 0; }
 
     public JournalSyncer(EventLoop loop, Disk disk, Journal journal) {
         this.disk = disk;
@@ -118,7 +116,7 @@ public final class JournalSyncer implements AutoCloseable {
         syncedPosition = position;
         lastPollNs = nowNs;
         sampleLatency(nowNs);
-        if (!running && position < journal.getEndPosition() && (nowNs - lastStartNs >= (syncBeforeAck ? lazyNs : INTERVAL_NS))) {
+        if (!running && position < journal.getEndPosition() && (syncBeforeAck || nowNs - lastStartNs >= INTERVAL_NS)) {
             lastStartNs = nowNs;
             writer.start();
         }

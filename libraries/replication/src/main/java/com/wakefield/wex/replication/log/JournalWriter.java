@@ -36,7 +36,6 @@ final class JournalWriter implements AutoCloseable {
     private volatile boolean running;
 
     private long syncingPosition;
-    volatile boolean lazy;
     private Step nextStep = Step.WRITE;
 
     /** Without {@code syncBeforeAck}, the event loop writes the entries, and each {@link #start} makes one sync. */
@@ -171,7 +170,7 @@ final class JournalWriter implements AutoCloseable {
     private boolean publishPosition() {
 
         syncedPosition = syncingPosition;
-        boolean hasMoreEntries = !lazy && syncBeforeAck && endPosition > syncingPosition;
+        boolean hasMoreEntries = syncBeforeAck && endPosition > syncingPosition;
         running = hasMoreEntries;
         // The empty task wakes the event loop, which reads the position.
         loop.execute(() -> {});

@@ -20,8 +20,6 @@ public final class OutputLog extends CachedLog implements OutputAppender {
     /** Replicas derive these records at different times, so the version changes only with their content. */
     private static final int FORMAT_VERSION = 1;
 
-    private static final int DIVISOR = Integer.getInteger("x.outdivisor", 8);
-    private static final boolean SKIPS_WRITES = Boolean.getBoolean("x.nooutput");
     private static final int MAX_WRITE_LENGTH = 1 << 20;
     private static final long MAX_WRITE_DELAY_NS = MILLISECONDS.toNanos(100);
 
@@ -104,14 +102,14 @@ public final class OutputLog extends CachedLog implements OutputAppender {
     /** Starts a background write if one is due. */
     public void poll(long nowNs) {
         long backlog = getEndPosition() - submittedPosition;
-        if (!writing && backlog > 0 && (backlog >= writeLength / DIVISOR || nowNs - lastWriteNs > MAX_WRITE_DELAY_NS)) {
+        if (!writing && backlog > 0 && (backlog >= writeLength / 8 || nowNs - lastWriteNs > MAX_WRITE_DELAY_NS)) {
             int length = getCachedBatchLength(submittedPosition, getEndPosition(), writeLength);
             writeBuffer.getBuffer().putBytes(0, getCache().getBuffer(), getCacheOffset(submittedPosition), length);
             writeStartPosition = submittedPosition;
             submittedPosition += length;
             lastWriteNs = nowNs;
             writing = true;
-            writeWorker.execute(() -> { if (!SKIPS_WRITES || writeStartPosition < 8 << 20) writeBuffer.store(writeFiles, 0, length); }, () -> writing = false);
+            writeWorker.execute(() -> writeBuffer.store(writeFiles, 0, length), () -> writing = false);
             evictDuringSurge(nowNs);
         }
     }

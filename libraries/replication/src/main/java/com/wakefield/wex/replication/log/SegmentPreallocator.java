@@ -53,10 +53,6 @@ final class SegmentPreallocator {
             writeSpareFile(journal.getDirectory(), 0);
             directory.installSegment(SPARE_FILE_NAME, journal.getEndPosition());
         }
-        for (int i = 1; segmentLength == 64 << 20 && i <= Integer.getInteger("x.reserve", 0); i++) {
-            writeSpareFile(journal.getDirectory(), 0);
-            directory.installSegment(SPARE_FILE_NAME, (long) i * segmentLength);
-        }
         onAppended(journal.getEndPosition());
     }
 
@@ -80,7 +76,7 @@ final class SegmentPreallocator {
             nextCheckPosition = Long.MAX_VALUE;
             Runnable task = () -> {
                 evictSegmentsBefore(directory.getSegmentPosition(newEndPosition));
-                if (directory.isMissing(newEndPosition + segmentLength)) writeSpareFile(directory, newEndPosition);
+                writeSpareFile(directory, newEndPosition);
             };
             failures.execute(Job.PREALLOCATION, worker, task, this::installSpareFile, this::awaitNextSegment);
         }
@@ -120,7 +116,7 @@ final class SegmentPreallocator {
         long previousUsedLength = endPosition.get() - startPosition;
         for (long fileOffset = file.getSize(); fileOffset < segmentLength; fileOffset += zeros.limit()) {
             long usedLength = endPosition.get() - startPosition;
-            if (usedLength >= segmentLength / 4 * 3L || (surging && (!isDirect || Boolean.getBoolean("x.sparse")))) {
+            if (usedLength >= segmentLength / 4 * 3L || (surging && !isDirect)) {
                 return;
             }
             // A burst of zeros would delay the syncs. While the journal is idle there are none.

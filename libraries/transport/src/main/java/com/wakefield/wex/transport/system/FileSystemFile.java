@@ -112,7 +112,6 @@ final class FileSystemFile implements DiskFile {
         CloseHelper.quietClose(appender);
         appender = null;
         if (mode != WriteMode.BUFFERED) {
-            if (System.getProperty("x.buffered", "").contains(path.getFileName().toString().substring(0, 1))) return false;
             DirectAppender opened = DirectAppender.tryOpen(path, channel, mode == WriteMode.DIRECT_PADDED)
                     .orElse(null);
             // The second descriptor is opened by name, which may refer to another file by now.
