@@ -40,4 +40,21 @@ answered at least 10 ms earlier. Only a session with an unanswered request does 
 
 **Failed.** Opening the first standby 0.75 to 1.5 s after the login stalled the load generator and the gateways for 25 ms in the first second of each run. It now opens with the login.
 
-The longest cancel with a frozen gateway was 112 ms (one run of `benchmarks/failover freeze-gateway 20000 9`, at a load average of 45), against 2,435 ms.
+**Failed.** Single sessions left healthy gateways: in two of eight surges on one machine, and three times on small machines. The probable cause is a lost packet, which silences one connection for 200 ms; a surge retransmits about 8,000 segments even on loopback.
+A simulated loss does the same. The library now opens one more connection to the silent gateway after 60 ms, and stays if that completes its handshake.
+
+## Measured
+
+`benchmarks/failover FAULT 1500000 9` on 32 cores, one run each, unchecked. The first two ran while the host was contended.
+
+| Fault | Before, ms | Now, ms |
+|---|---|---|
+| `kill-primary`, with all arenas: gap | 50 to 70 | 63, of which 52 until the sockets closed |
+| `kill-primary`: gap | | 43, of which 26 until the sockets closed, 5 for the election and 8 until the gateway had the new primary |
+| `freeze-primary`: gap | 54 | 47 |
+| `kill-backup`: gap | 6 | 21; the sockets closed after 17 |
+| `freeze-gateway`: longest cancel | 2,435 at 10,000/s | 147, of which 85 until the move |
+| `kill-gateway`: longest cancel | 40 at 10,000/s | 146 |
+
+In simulated time at 200,000 messages/s, a session's cancels are answered 2 ms after its gateway's socket has closed, a partition resumes 3.5 ms after its primary's has, and a silent backup leaves a gap of 3.3 ms.
+So the rest is CPU time or the shared kernel, not round trips.

@@ -32,6 +32,7 @@ Pauses keep eight samples. They cause few refusals, but half of the orders of th
 
 The sessions go to one gateway, named in `MoveSession`. The receiver checks the request against its own current figures, and takes no other for 1.5 s, so two slow gateways cannot fill one spare.
 A busy receiver is limited to 150,000 requests/s in total, and gives the sessions back: otherwise a quiet morning would leave two gateways' members on one for the surge.
+**Failed.** The first version returned them only after 24 s. On small machines, a gateway at 8.8 ms against 2.6 gave 76 idle sessions to a busy one just before a surge. Sessions now share a gateway only while they trade, and go back as soon as it exceeds that rate.
 An idle spare looks better than it will be under load, so accepting sessions also advances the receiver's own backoff.
 
 A resent order never trades, so the library first awaits its answers in flight, up to their deadline. It keeps the old connection until the new login is accepted, so that cancel on disconnect does not start.
@@ -45,5 +46,8 @@ A FIX shard just reconnects, and its orders in flight get busy unless they were 
 |---|---|---|
 | `slow-primary` | one handover: 6.7 ms against 0.5 | 0.11% |
 | `slow-gateway` | one, of 20 sessions: 10.3 ms against 0.2 | 0.05% |
+
+At 1.5 million messages/s on 32 cores (one run each, unchecked), the handover came 0.46 s after the first pause, and the move of 67 sessions to a spare 0.49 s. Those runs refused 5.7% and 4.5%,
+and the others of that series 6 to 10%, as much before their faults as after, so they do not show the fault's own share.
 
 Part of the gain over 21% and 13% is that of the [two order limits](two-order-limits.md).

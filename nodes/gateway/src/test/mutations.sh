@@ -90,6 +90,9 @@ test=gateway.OrderAttributesTest#shouldKeepEachOrdersAttributesThroughQueuesAFai
   'longFrames.getOffset(slots.getBuffer().getLong(slotOffset + LONG_FRAME_SEQUENCE_OFFSET))' 'longFrames.getHeadOffset()'
 
 # Slow machines
+test=gateway.StandbyConnectionTest#shouldStayAfterALostPacket \
+  define_mutation leave-after-a-lost-packet GatewayConnector \
+  'acceptsConnections = true;' ''
 test=gateway.SlowMachineTest#shouldNotReturnToTheReportsOfASlowBackup \
   define_mutation return-to-a-slow-backup ReportSourceSelector \
   'preferred.getMachineDelayNs()' '0'

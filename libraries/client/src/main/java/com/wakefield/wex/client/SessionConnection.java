@@ -113,6 +113,10 @@ final class SessionConnection implements GatewayConnector.Handler {
                 gateway -> connector.moveTo(gateway, "it cannot reach a partition that " + gateway + " reaches"));
     }
 
+    void disableStandby() {
+        connector.disableStandby();
+    }
+
     boolean isLoggedIn() {
         return loggedIn;
     }

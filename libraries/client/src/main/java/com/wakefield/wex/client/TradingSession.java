@@ -70,6 +70,14 @@ public final class TradingSession implements AutoCloseable {
         return deadlineClock.getMaxOrderDelayNs();
     }
 
+    /**
+     * Saves the socket of the standby connection, for a process with thousands of sessions. A failover then takes a
+     * handshake longer. Call this before the first login.
+     */
+    public void disableStandbyConnection() {
+        connection.disableStandby();
+    }
+
     /** Enters a limit order. */
     public long enter(long orderId, long symbol, Side side, int quantity, int price, TimeInForce timeInForce) {
         return enter(orderId, symbol, side, quantity, price, timeInForce, OrderFlags.NONE);

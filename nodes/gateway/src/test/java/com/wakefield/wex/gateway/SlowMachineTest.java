@@ -133,6 +133,7 @@ class SlowMachineTest {
         exchange.logIn(2, 1);
         Runnable stopPauses =
                 exchange.getProcess(exchange.getGateway(0)).startRepeatedPauses(() -> PAUSE_NS, () -> PAUSE_NS);
+        member.sendOrdersForMs(1_000);
         exchange.runForMs(40_000);
         assertThat(countMembers(exchange.getGateway(1))).isEqualTo(2);
 
@@ -141,6 +142,24 @@ class SlowMachineTest {
 
         assertThat(countMembers(exchange.getGateway(0))).isOne();
         assertThat(moves).hasSize(2).last().asString().endsWith("because that gateway has recovered");
+    }
+
+    @Test
+    void shouldShareAGatewayOnlyWhileTheSessionsTradeAndFit() {
+        TestMember other = exchange.logIn(2, 1);
+        slowDown(exchange.getGateway(0), Slowness.PAUSES);
+        exchange.runForMs(3_000);
+        assertThat(moves).isEmpty();
+        member.sendOrdersForMs(3_000);
+        assertThat(countMembers(exchange.getGateway(1))).isEqualTo(2);
+
+        for (int elapsedMs = 0; elapsedMs < 500; elapsedMs++) {
+            IntStream.range(0, 200).forEach(unused -> other.getSession().cancel(1, TestExchange.ZETA));
+            exchange.runForMs(1);
+        }
+
+        assertThat(countMembers(exchange.getGateway(0))).isOne();
+        assertThat(moves).hasSize(2).last().asString().contains("no room");
     }
 
     @Test

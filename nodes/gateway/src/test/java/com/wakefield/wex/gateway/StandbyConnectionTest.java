@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.testsupport.RecordedMetrics;
+import com.wakefield.wex.testsupport.SimulatedLink;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -91,6 +92,40 @@ class StandbyConnectionTest {
         exchange.waitForAnswers(member);
 
         assertThat(member.getDisconnectCount()).isZero();
+    }
+
+    @Test
+    void shouldStayAfterALostPacket() {
+        TestMember member = enterOrder(3_000);
+        SimulatedLink link = exchange.getSimulation()
+                .getNetwork()
+                .getLink("member", exchange.getGateway(0).host());
+        int longSilenceCount = 0;
+
+        for (int lossCount = 0; lossCount < 20; lossCount++) {
+            link.setBlocked(true);
+            member.getSession().cancel(1, ACME);
+            exchange.runForMs(1);
+            link.setBlocked(false);
+            exchange.runForMs(120);
+            longSilenceCount += member.getSession().getUnansweredCount();
+            exchange.waitForAnswers(member);
+        }
+
+        assertThat(longSilenceCount).as("retransmissions after the timeout").isPositive();
+        assertThat(member.getDisconnectCount()).isZero();
+    }
+
+    @Test
+    void shouldLeaveAFrozenGatewayWithoutAStandbyConnection() {
+        TestMember member = exchange.connect(exchange.createOptions(1));
+        member.getSession().disableStandbyConnection();
+        member.enter(1, ACME, Side.BUY, 1);
+        exchange.runForMs(3_000);
+
+        gateway.pause();
+
+        assertThat(measureCancelMs(member)).isLessThan(100);
     }
 
     @Test

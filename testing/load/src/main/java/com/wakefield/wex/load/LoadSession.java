@@ -46,6 +46,7 @@ final class LoadSession implements FixSessionListener {
     LoadSession(
             int index,
             SessionPlan plan,
+            boolean keepsStandby,
             int tradingDay,
             EventLoop loop,
             HistoryWriter history,
@@ -60,9 +61,15 @@ final class LoadSession implements FixSessionListener {
         this.meter = meter;
         SessionOptions options =
                 new SessionOptions(plan.gateways(), account.credentials(), tradingDay, ReplayStart.LOGIN, List.of());
-        this.trading = account.protocol().isFix()
-                ? new FixSessionClient(loop, plan.gateways(), account, this)
-                : new NativeSessionClient(new TradingSession(loop, options, this));
+        if (account.protocol().isFix()) {
+            this.trading = new FixSessionClient(loop, plan.gateways(), account, this);
+        } else {
+            TradingSession session = new TradingSession(loop, options, this);
+            if (!keepsStandby) {
+                session.disableStandbyConnection();
+            }
+            this.trading = new NativeSessionClient(session);
+        }
         this.pending = new PendingRequests(trading.getNextRequestId());
     }
 

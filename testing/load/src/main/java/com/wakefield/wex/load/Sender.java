@@ -61,6 +61,7 @@ final class Sender implements Runnable {
             ClusterConfig config,
             List<SessionPlan> plans,
             SenderSettings settings,
+            boolean keepsStandbys,
             HistoryWriter history,
             RequestMeter meter) {
         this.settings = settings;
@@ -70,7 +71,14 @@ final class Sender implements Runnable {
         loop.execute(() -> {
             for (SessionPlan plan : plans) {
                 sessions.add(new LoadSession(
-                        sessions.size(), plan, config.tradingDay(), loop, history, meter, unreadySessions::add));
+                        sessions.size(),
+                        plan,
+                        keepsStandbys,
+                        config.tradingDay(),
+                        loop,
+                        history,
+                        meter,
+                        unreadySessions::add));
             }
             unreadySessions.addAll(sessions);
             loop.createTimer(this::updateStatus).scheduleRepeating(STATUS_INTERVAL_NS);

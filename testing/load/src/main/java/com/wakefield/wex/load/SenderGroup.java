@@ -8,6 +8,7 @@ import com.wakefield.wex.checker.history.HistoryWriter;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.server.cpu.CpuAffinity;
 import com.wakefield.wex.transport.Clock;
+import com.wakefield.wex.transport.DescriptorBudget;
 import com.wakefield.wex.transport.system.SystemClock;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -50,12 +51,14 @@ final class SenderGroup implements AutoCloseable {
     /** Starts the threads and waits until all of {@code sessions} can trade. */
     void logIn(List<SessionPlan> sessions, RunStatistics statistics, Path outputDirectory)
             throws IOException, InterruptedException {
+        // Two sockets per session must leave some for subscribers.
+        boolean keepsStandbys = 3L * sessions.size() <= DescriptorBudget.PROCESS.getSocketLimit();
         for (List<SessionPlan> plans : SessionPlan.splitByCost(sessions, settings.threadCount())) {
             if (!plans.isEmpty()) {
                 String name = "sessions-" + plans.get(0).account().session();
                 HistoryWriter history = HistoryFile.createWriter(outputDirectory, name, clock::getMonotonicNs);
 
-                Sender sender = new Sender(config, plans, settings, history, statistics.createMeter());
+                Sender sender = new Sender(config, plans, settings, keepsStandbys, history, statistics.createMeter());
                 senders.add(sender);
                 tasks.add(BackgroundTask.start(name, sender::run));
             }

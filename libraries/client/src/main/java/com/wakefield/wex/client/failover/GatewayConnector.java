@@ -49,6 +49,7 @@ public final class GatewayConnector implements GatewayWatchdog.Listener {
     private final ExponentialBackoff standbyBackoff = ExponentialBackoff.createForMoves();
     private final Timer standbyTimer;
     private final Timer moveTimer;
+    private final Timer checkTimer;
     private Link active;
     private @Nullable Link standby;
 
@@ -58,6 +59,10 @@ public final class GatewayConnector implements GatewayWatchdog.Listener {
     /** How many gateways the next standby connection skips, because their last attempts have failed. */
     private int skippedCount;
 
+    private @Nullable Connection checkConnection;
+    private long probeNs;
+    private boolean acceptsConnections;
+    private boolean keepsStandby = true;
     private boolean isMoveRequested;
     private boolean hasLoggedIn;
     private boolean closed;
@@ -76,6 +81,7 @@ public final class GatewayConnector implements GatewayWatchdog.Listener {
         this.watchdog = new GatewayWatchdog(loop, this);
         this.standbyTimer = loop.createTimer(this::openStandby);
         this.moveTimer = loop.createTimer(this::finishMove);
+        this.checkTimer = loop.createTimer(this::checkGateway);
         this.active = new Link(0);
     }
 
@@ -93,6 +99,11 @@ public final class GatewayConnector implements GatewayWatchdog.Listener {
         active.connector.moveTo(gateway, cause);
     }
 
+    /** From now on, a standby connection is opened only when the gateway is silent or names another. */
+    public void disableStandby() {
+        keepsStandby = false;
+    }
+
     public void onRequestSent() {
         watchdog.onRequestSent();
     }
@@ -102,7 +113,7 @@ public final class GatewayConnector implements GatewayWatchdog.Listener {
         closePrevious();
         skippedCount = 0;
         standbyBackoff.resetDelay();
-        if (hasLoggedIn) {
+        if (hasLoggedIn || !keepsStandby) {
             scheduleStandby();
         } else {
             hasLoggedIn = true;
@@ -113,6 +124,7 @@ public final class GatewayConnector implements GatewayWatchdog.Listener {
 
     public void close() {
         closed = true;
+        closeCheckConnection();
         moveTimer.cancel();
         closeStandby();
         closePrevious();
@@ -126,6 +138,9 @@ public final class GatewayConnector implements GatewayWatchdog.Listener {
 
     @Override
     public void onProbe() {
+        probeNs = loop.getNowNs();
+        acceptsConnections = false;
+        checkTimer.schedule(Timeouts.DEFAULTS.gatewayTimeoutNs() / 4);
         if (standby == null) {
             openStandby();
         } else if (standby.isOpen()) {
@@ -137,6 +152,9 @@ public final class GatewayConnector implements GatewayWatchdog.Listener {
     /** An answer that is only just ahead may follow an outage of both gateways, or of this machine's network. */
     @Override
     public boolean tryLeaveGateway() {
+        if (acceptsConnections) {
+            return false;
+        }
         if (standby == null) {
             openStandby();
             return false;
@@ -154,8 +172,27 @@ public final class GatewayConnector implements GatewayWatchdog.Listener {
         return true;
     }
 
+    /**
+     * A lost packet silences one connection until TCP retransmits it, 200 ms later. A gateway that completes another
+     * handshake meanwhile keeps the session: moves for that would unbalance the gateways, and add to a congestion.
+     */
+    private void checkGateway() {
+        if (gateways.size() > 1 && getConnection().isOpen() && getConnection().getLastFrameNs() <= probeNs) {
+            closeCheckConnection();
+            checkConnection = loop.connect(getEndpoint(), options, credentials, new CheckHandler());
+        }
+    }
+
+    private void closeCheckConnection() {
+        checkTimer.cancel();
+        if (checkConnection != null) {
+            checkConnection.close();
+            checkConnection = null;
+        }
+    }
+
     private void scheduleStandby() {
-        if (gateways.size() > 1 && standby == null && !closed) {
+        if (gateways.size() > 1 && standby == null && keepsStandby && !closed) {
             standbyTimer.schedule(standbyBackoff.drawDelayNs(loop.getRandom()));
         }
     }
@@ -213,6 +250,7 @@ public final class GatewayConnector implements GatewayWatchdog.Listener {
 
     private void leaveGateway(DisconnectReason reason, String cause) {
         moveTimer.cancel();
+        closeCheckConnection();
         handler.onClose(getConnection(), reason, cause);
         activateStandby(reason);
     }
@@ -239,6 +277,20 @@ public final class GatewayConnector implements GatewayWatchdog.Listener {
             connection.append(new GatewayFailureEncoder(), new UnsafeBuffer(text), 0, text.length);
         }
         active.onOpen(connection);
+    }
+
+    private final class CheckHandler implements ConnectionHandler {
+        @Override
+        public void onOpen(Connection connection) {
+            acceptsConnections = true;
+            connection.close();
+        }
+
+        @Override
+        public void onFrame(Connection connection, Frame frame) {}
+
+        @Override
+        public void onClose(Connection connection, DisconnectReason reason, String message) {}
     }
 
     /** A connection in any role. Only the active one reconnects. */

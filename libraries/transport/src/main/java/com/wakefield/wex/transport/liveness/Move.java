@@ -16,7 +16,7 @@ public record Move(Reason reason, String cause) {
         FAILED,
         /** This node cannot read its files. */
         UNREADABLE,
-        /** The other node has recovered, and gets back the sessions that it gave away. */
+        /** The other node gets back the sessions that it gave away. */
         RETURN
     }
 }

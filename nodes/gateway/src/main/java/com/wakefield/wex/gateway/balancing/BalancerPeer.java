@@ -71,8 +71,8 @@ final class BalancerPeer implements ConnectionHandler {
         returnNs = loop.getNowNs() + Timeouts.DEFAULTS.maxMoveIntervalNs();
     }
 
-    boolean isReturnDue() {
-        return !borrowedSessions.isEmpty() && loop.getNowNs() >= returnNs;
+    boolean isReturnDue(boolean isOverloaded) {
+        return !borrowedSessions.isEmpty() && (isOverloaded || loop.getNowNs() >= returnNs);
     }
 
     /**

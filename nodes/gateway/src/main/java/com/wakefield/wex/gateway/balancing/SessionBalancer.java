@@ -27,10 +27,12 @@ import java.util.Optional;
  * Sends the sessions of a slow gateway together to a clearly healthier one, preferably an idle one. The two agree on
  * each transfer, so no coordinator is needed: the receiver checks its own current health and load, and then takes no
  * other sessions until these have arrived. A receiver that had sessions of its own gives these back once their gateway
- * has recovered, or a later surge would find two gateways' sessions on one.
+ * has recovered, or as soon as a surge finds two gateways' sessions on one.
  */
 public final class SessionBalancer {
-    private static final Move RETURN = new Move(Move.Reason.RETURN, "that gateway has recovered");
+    private static final Move RECOVERY = new Move(Move.Reason.RETURN, "that gateway has recovered");
+    private static final Move OVERLOAD =
+            new Move(Move.Reason.RETURN, "it has no room for that gateway's sessions any more");
     private static final Comparator<BalancerPeer> PREFERENCE = Comparator.comparing(
                     (BalancerPeer peer) -> !peer.getLoad().isIdle())
             .thenComparingLong(BalancerPeer::getMachineDelayNs);
@@ -145,11 +147,12 @@ public final class SessionBalancer {
         boolean mayBeSlow = gateway.getLoginCount() > 0
                 && upperBoundNs != HealthMeter.UNKNOWN_DELAY_NS
                 && HealthMeter.isClearlySlower(upperBoundNs, 0);
+        boolean isOverloaded = new GatewayLoad(requestsPerSecond, gateway.getLoginCount()).isExcessive();
         for (int index = 0; index < peers.size(); index++) {
             BalancerPeer peer = peers.get(index);
-            peer.pollQueries(mayBeSlow || peer.isReturnDue());
-            if (peer.isReturnDue()) {
-                returnSessionsIfRecovered(peer);
+            peer.pollQueries(mayBeSlow || peer.isReturnDue(isOverloaded));
+            if (peer.isReturnDue(isOverloaded)) {
+                returnSessions(peer, isOverloaded);
             }
         }
         if (mayBeSlow) {
@@ -183,13 +186,13 @@ public final class SessionBalancer {
         }
     }
 
-    private void returnSessionsIfRecovered(BalancerPeer owner) {
+    private void returnSessions(BalancerPeer owner, boolean isOverloaded) {
         long ownerDelayNs = owner.getMachineDelayNs();
         // With half of the margin of a move, the sessions do not leave again at once.
-        if (ownerDelayNs != HealthMeter.UNKNOWN_DELAY_NS
-                && !HealthMeter.isClearlySlower(2 * ownerDelayNs, 2 * healthMeter.getUpperBoundNs())) {
+        boolean hasRecovered = !HealthMeter.isClearlySlower(2 * ownerDelayNs, 2 * healthMeter.getUpperBoundNs());
+        if (ownerDelayNs != HealthMeter.UNKNOWN_DELAY_NS && (hasRecovered || isOverloaded)) {
             owner.getBorrowedSessions().and(gateway.findMovableSessions());
-            transferSessions(owner, (BitSet) owner.getBorrowedSessions().clone(), RETURN);
+            transferSessions(owner, (BitSet) owner.getBorrowedSessions().clone(), hasRecovered ? RECOVERY : OVERLOAD);
         }
     }
 
