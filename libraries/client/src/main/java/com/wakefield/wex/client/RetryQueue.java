@@ -41,6 +41,17 @@ final class RetryQueue {
         Target(RequestDecoder request) {
             this(request.symbol(), request.firstOrderId());
         }
+
+        // A record's own methods are linked at their first use, which would delay a failover's cancels.
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof Target target && symbol == target.symbol && firstOrderId == target.firstOrderId;
+        }
+
+        @Override
+        public int hashCode() {
+            return Long.hashCode(31 * symbol + firstOrderId);
+        }
     }
 
     private static final class MassCancel {

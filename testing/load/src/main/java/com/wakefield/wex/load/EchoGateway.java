@@ -27,6 +27,7 @@ import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.SystemPlatform;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ final class EchoGateway implements Acceptor, AutoCloseable {
     private final List<Account> accounts = Accounts.generate(SESSION_COUNT, loop.getRandom());
     private final Map<String, Account> accountsByUsername =
             accounts.stream().collect(toMap(account -> account.credentials().username(), account -> account));
+    private final List<Connection> connections = new ArrayList<>();
     private final Responder responder;
     private final Endpoint endpoint;
     private final BackgroundTask task;
@@ -89,6 +91,14 @@ final class EchoGateway implements Acceptor, AutoCloseable {
                 "");
     }
 
+    /** Makes every session log in again and resend its unanswered requests. Thread-safe. */
+    void closeConnections() {
+        loop.execute(() -> {
+            connections.forEach(Connection::close);
+            connections.clear();
+        });
+    }
+
     @Override
     public @Nullable String findPassword(String username) {
         Account account = accountsByUsername.get(username);
@@ -97,6 +107,7 @@ final class EchoGateway implements Acceptor, AutoCloseable {
 
     @Override
     public ConnectionHandler accept(Connection connection, String username) {
+        connections.add(connection);
         return new SessionHandler(
                 requireNonNull(accountsByUsername.get(username)).session());
     }

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 import org.agrona.IoUtil;
 
@@ -31,6 +32,8 @@ final class WarmUp {
     private static final int MAX_SECONDS = 15;
 
     private static final long SAMPLE_INTERVAL_NS = MILLISECONDS.toNanos(100);
+
+    private static final long RECONNECTION_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(700);
 
     private WarmUp() {}
 
@@ -68,6 +71,10 @@ final class WarmUp {
                 Runnable takeSample = () -> {
                     clock.sleepUntil(clock.getMonotonicNs() + SAMPLE_INTERVAL_NS);
                     senders.throwIfFailed();
+                    // The cancels of a gateway's failure would otherwise wait for the first run of this code.
+                    if (clock.getMonotonicNs() - startNs < RECONNECTION_DURATION_NS) {
+                        gateway.closeConnections();
+                    }
                     statistics.takeSample(clock.getMonotonicNs() - startNs);
                 };
                 if (settings.spin()) {
