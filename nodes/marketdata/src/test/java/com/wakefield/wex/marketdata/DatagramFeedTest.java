@@ -1,6 +1,8 @@
 package com.wakefield.wex.marketdata;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.client.feed.Book;
@@ -261,6 +263,26 @@ class DatagramFeedTest {
             assertThat(subscriber.client.usesDatagrams()).isTrue();
         }
         assertThat(subscriber.isCurrent()).isTrue();
+    }
+
+    @Test
+    void shouldSpreadTheSubscribersOfADeadRelayOverTheOthers() {
+        try (SimulatedFeed wideFeed = new SimulatedFeed(1, 4)) {
+            List<VerifyingSubscriber> subscribers = IntStream.range(0, 12)
+                    .mapToObj(index -> wideFeed.subscribeToAll(4 * index, 1, 100))
+                    .toList();
+            wideFeed.tradeFor(500);
+
+            wideFeed.simulation.getHost(RELAY).losePower();
+            wideFeed.tradeFor(100);
+            wideFeed.runFor(700);
+
+            assertThat(subscribers).allMatch(subscriber -> subscriber.isCurrent() && subscriber.client.usesDatagrams());
+            assertThat(subscribers.stream()
+                            .collect(groupingBy(subscriber -> subscriber.client.findServer(), counting()))
+                            .values())
+                    .containsExactly(4L, 4L, 4L);
+        }
     }
 
     @Test
