@@ -70,6 +70,8 @@ The hello and the challenge were first padded to 1,400 bytes, to find paths that
 The third row halved the rate of a reader that reads continuously, whose own round takes it 100 ms. With the top of book, the last row has 155 / 330 / 375.
 **The aim of 450 ms is missed for ten levels.** An image and its headers are 1,060 bytes, just over two reads, and each probe for a higher rate adds one or two. A book's 24 bytes of header are the next thing to shorten.
 
+Real runs on a crowded host had a longest catch-up of 640 to 770 ms before pacing, and 537 to 576 ms in two runs with it.
+
 The first pacer could start without a measured rate, after two late acknowledgements in a quiet market, and then never gave credit again. In a run with 8,000 subscribers on a crowded host, 940 books stayed stale.
 `DatagramFeedTest.shouldKeepUpAfterLateAcknowledgementsInAQuietMarket` covers it.
 

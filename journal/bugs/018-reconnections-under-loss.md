@@ -53,7 +53,7 @@ still behind when the run ended.
 The first second had 6,321 drops and 92 connections, and the others none. The check was clean, with a catch-up of 971 ms.
 
 **Fix.** Books come as [datagrams](../feed-datagrams.md). A loss delays no later update, and a subscriber can ask a silent relay again every 25 ms, where TCP retransmits after 200 ms and then doubles that.
-It also sees each loss, so it knows when to wait longer, and the relay lengthens its interval. A subscriber that chooses TCP, or whose UDP is blocked, still depends on TCP's retransmissions; `docs/guarantees.md` states that limit.
+It also sees each loss, so it knows when to wait longer, and the relay lengthens its interval. A subscriber that chooses TCP, or whose UDP is blocked, still depends on TCP's retransmissions: [bug 455](455-tcp-subscribers-reconnect-under-loss.md).
 
 **Test.** `DelayedUpdatesTest.shouldNotReconnectBecauseOfPacketLossAlone` and `DatagramFeedTest.shouldBeCurrentWithinASecondWithoutReconnectingOnALossyPath`.
 

@@ -352,4 +352,5 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [423](423-restore-repeats-an-itch-session-name.md) | fixed | One restore in 26 repeats the ITCH session name |
 | [424](424-order-command-skips-the-resume-check.md) | fixed | After a restore of copied files, `wex order` disables the check of a member's resume position |
 | [430](430-backup-serves-a-forked-history.md) | fixed | After a restore under running gateways, members get reports of another history |
+| [455](455-tcp-subscribers-reconnect-under-loss.md) | open | Packet loss makes TCP subscribers reconnect |
 | [460](460-replace-reopens-broken-shares.md) | fixed | A replace after a trade break opens the broken shares again |

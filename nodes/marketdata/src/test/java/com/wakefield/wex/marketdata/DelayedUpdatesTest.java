@@ -2,7 +2,9 @@ package com.wakefield.wex.marketdata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.client.feed.FeedTransport;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Endpoint;
 import java.util.HashSet;
@@ -96,6 +98,17 @@ class DelayedUpdatesTest {
 
     @Test
     void shouldNotReconnectBecauseOfPacketLossAlone() {
+        assertStaysDespitePacketLoss();
+    }
+
+    @Test
+    @ExpectedFailure(bug = 455, message = "the relays used")
+    void shouldNotReconnectOverTcpBecauseOfPacketLossAlone() {
+        feed.transport = FeedTransport.TCP;
+        assertStaysDespitePacketLoss();
+    }
+
+    private void assertStaysDespitePacketLoss() {
         subscriber = feed.subscribeToAll(0, 1, 100);
         Stream.of("relay-1-0", "relay-1-1")
                 .forEach(relay -> feed.simulation

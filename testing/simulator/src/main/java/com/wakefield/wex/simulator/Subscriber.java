@@ -8,6 +8,7 @@ import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.Conflation;
 import com.wakefield.wex.client.feed.FeedClient;
 import com.wakefield.wex.client.feed.FeedOptions;
+import com.wakefield.wex.client.feed.FeedTransport;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.NodeKind;
@@ -88,10 +89,14 @@ final class Subscriber extends SupervisedProcess {
         RandomGenerator random = process.getLoop().getRandom();
         int depth = random.nextBoolean() ? Book.TOP_DEPTH : Book.MAX_DEPTH;
         FeedOptions options = new FeedOptions(
-                cluster.drawEndpoints(NodeKind.RELAY, Service.FEED),
-                cluster.getConfig().getAccounts(AccessProtocol.FEED).get(0).credentials(),
-                cluster.getDay().tradingDay(),
-                new Conflation(depth, Choices.pick(random, List.of(0, 0, 10, 100))));
+                        cluster.drawEndpoints(NodeKind.RELAY, Service.FEED),
+                        cluster.getConfig()
+                                .getAccounts(AccessProtocol.FEED)
+                                .get(0)
+                                .credentials(),
+                        cluster.getDay().tradingDay(),
+                        new Conflation(depth, Choices.pick(random, List.of(0, 0, 10, 100))))
+                .withTransport((index + histories.size()) % 3 == 1 ? FeedTransport.TCP : FeedTransport.AUTO);
         MemoryHistory history = new MemoryHistory(getName() + "#" + histories.size());
         histories.add(history);
         FeedClient started = new FeedClient(process.getLoop(), options, (book, changedSinceNs) -> {

@@ -12,6 +12,7 @@ import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.TextFiles;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.Symbols;
@@ -85,6 +86,11 @@ class MarketDataIT extends SystemTestBase {
             fromSnapshot.logIn(standby);
             killNodes(List.of(waitForPrimary()));
             load.expectSuccess();
+            assertThat(parseJson(TextFiles.read(workingDirectory.resolve("O/summary.json")))
+                            .at("/feed/groups/0/datagram_subscribers")
+                            .asInt())
+                    .as("healthy subscribers on UDP")
+                    .isEqualTo(12);
 
             Set<Long> expectedMatchIds = new HashSet<>();
             Map<String, Long> expectedLevels = replayJournal(expectedMatchIds);

@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * The configuration of a {@link FeedClient}.
  *
- * @param servers the feed endpoints of relays, tried in order
+ * @param servers the feed endpoints of relays, tried in order; give each client another order, so that they spread
  * @param credentials of a feed account, which any number of clients may share
  * @param tradingDay YYYYMMDD; symbol sequences restart each day, so a server on another day is not used
  */

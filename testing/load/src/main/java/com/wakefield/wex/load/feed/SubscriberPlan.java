@@ -23,8 +23,8 @@ import java.util.stream.LongStream;
  */
 record SubscriberPlan(int index, SubscriberGroup group, int depth, List<Long> symbols) {
     // Typical frame lengths of images.
-    private static final int TOP_IMAGE_BYTES = 64;
-    private static final int DEEP_IMAGE_BYTES = 150;
+    private static final int TOP_IMAGE_BYTES = 56;
+    private static final int DEEP_IMAGE_BYTES = 120;
 
     /** Draws a subscriber. {@code cumulativeWeights} has the running sum of the weights of {@code symbols}. */
     static SubscriberPlan draw(
