@@ -17,6 +17,15 @@ A plain order must not pay for any of it. All figures are from 16 CPUs of an ove
 
 Only a larger auction defers cancels, in a queue that is part of the snapshot. Enters get `BUSY`, which members already retry.
 
+The exact size of a step is part of the rules. With S as the smaller of 512 and `max_sweep_orders`, a step:
+
+- removes up to S covered orders of that symbol, and ends if they were S;
+- does up to S **actions** of that auction, and ends if more remain. So a smaller auction is one input;
+- goes on to the next due symbol if it has done fewer than S of all those, counting 8 more for each auction.
+
+The actions are: one for every four price levels that the pricing reads, one for its result, and one for each trade, cancel and answer. The pricing reads the levels that fill completely or are
+priced through the collar; without a trade, those that accept the reference. An extension also passes through events 2 and 5.
+
 ## Where the waiting orders are
 
 Each kind of undisplayed order has a `Book` record of its own, allocated at a symbol's first such order and without a level window. Continuous matching, the feeds and the
