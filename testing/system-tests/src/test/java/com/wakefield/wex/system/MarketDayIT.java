@@ -43,7 +43,7 @@ class MarketDayIT extends SystemTestBase {
     private static final String MEMBER = "auction";
 
     private static final String LOAD_OPTIONS =
-            "--dir D --profile steady --rate 2000 --seconds 20 --subscribers 10 --sessions 5";
+            "--dir L --profile steady --rate 2000 --seconds 20 --subscribers 10 --sessions 5";
 
     private final List<WexProcess> loads = new ArrayList<>();
     private @Nullable QuickFixMember fixMember;
@@ -60,6 +60,8 @@ class MarketDayIT extends SystemTestBase {
                 .filter(found -> found.member().equals(MEMBER))
                 .findAny()
                 .orElseThrow();
+        // A load trades every symbol of its directory, so it gets a copy from before the listings.
+        copyClusterDirectory("L");
         runWex("admin pre-open --dir D");
         try (QuickFixMember member = new QuickFixMember(
                         workingDirectory,
