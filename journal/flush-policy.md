@@ -141,6 +141,11 @@ A policy that measures a write's cost would lengthen the intervals there, but th
 At a tenth of half the surge, the policy raised p50 from 0.30 to 0.37 ms, in two runs. With deep queues, a checked run of half the surge had a p50 of 1.4 ms and 0.4% busy replies.
 One FIX shard at 45,000/s was past its capacity with and without the policy (p50 8.1 and 9.1 ms; 20 and 14% busy).
 
+With 10,000 sessions on 2 gateways at 150,000/s, the policy took gateways and generator from 4.0 to 3.3 cores at the same p50 of 1.1 ms. Synced runs had 0.04, 0.7 and 1.6% busy replies,
+the last two while syncs on the shared disk stalled for up to 90 ms. Unsynced, p50 was 0.5 ms, the median second's p99 3.8 ms, and 0.1% were busy. The logins caused young collections of 76 to 113 ms in the gateways; none fell into the 13 s of trading.
+
+A wrong guess: that larger batches would keep `ArrivalEstimator` from seeing the end of a backlog after a pause, and so cause busy replies. The gateway already dates an order no earlier than its deadline implies.
+
 ## Smaller changes
 
 | Change | Before | After |

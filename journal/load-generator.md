@@ -47,6 +47,7 @@ At 1.5 million messages/s on one session, the sending thread needed 620 to 700 n
 | LZ4 on loopback | 15% | A regression of the [flush policy](flush-policy.md), which probes on every network: two loops that are saturated from the start never measure under 400 µs. Loopback is now never compressed |
 
 CPU time of the sender per message, in two alternated series of four runs on a busy machine: 576-823 and 470-676 ns before, and 540-604 and 387-426 ns with both changes. They were not timed apart.
+On a cluster, one session then kept its schedule at 1.5 million/s (send lag p99 0.3 to 0.7 ms in the first three seconds), and the gateway was the limit.
 Reading the clock for each order's deadline takes another 6%, and stays.
 
 ## Nasdaq's executions
