@@ -229,7 +229,7 @@ final class BackupRole {
                             .append(ackEncoder)
                             .epoch(state.getEpoch())
                             .storedPosition(storedPosition);
-                    peer.getConnection().flushUnlessPaced();
+                    peer.getConnection().flushIfDue();
                 }
             }
         }

@@ -269,7 +269,7 @@ final class PrimaryRole {
                 fillHeader(connection.append(appendEncoder));
             }
             // Replication is on the path of every acknowledgement, so it does not wait for the end of the iteration.
-            connection.flushUnlessPaced();
+            connection.flushIfDue();
             return length;
         }
 

@@ -206,7 +206,7 @@ public final class Connection {
     }
 
     /** Like {@link #flush}, but leaves output that a busy loop holds back to combine it with more. */
-    public void flushUnlessPaced() {
+    public void flushIfDue() {
         output.flushIfDue();
     }
 

@@ -45,7 +45,7 @@ public final class LinkProber {
         @Override
         public boolean sendProbe() {
             connection.append(encoder);
-            connection.flushUnlessPaced();
+            connection.flushIfDue();
             return connection.isWriteBlocked();
         }
 
@@ -89,7 +89,7 @@ public final class LinkProber {
                 .appliedPosition(appliedPosition)
                 .gatewayCount(gatewayCount)
                 .machineDelayNs(machineDelayNs);
-        connection.flushUnlessPaced();
+        connection.flushIfDue();
     }
 
     public boolean isAwaitingReply() {

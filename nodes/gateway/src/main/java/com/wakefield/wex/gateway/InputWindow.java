@@ -234,7 +234,7 @@ final class InputWindow {
 
     private void flush(Connection connection) {
         boolean wasBlocked = connection.isWriteBlocked();
-        connection.flushUnlessPaced();
+        connection.flushIfDue();
         if (connection.isWriteBlocked() && !wasBlocked) {
             long runningNs = loop.getRunningClock().getNowNs();
             detectPause(runningNs, loop.getEarliestArrivalNs());
