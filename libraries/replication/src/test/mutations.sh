@@ -247,3 +247,8 @@ test=replication.EarlyReadinessTest#shouldBeReadyWithoutTheHistoryOnlyWhileBothP
 test=replication.RecoveryFromSnapshotTest#shouldNotCountTheSnapshotOfAReplicaThatLacksAnOlderSegment \
   define_mutation recover-from-a-snapshot-without-history StoredLogs \
   'return position == endPosition;' 'return true;'
+
+# The primary's share of matching
+test=gateway.OverloadDelayTest#shouldDrainTheBacklogOfAPrimaryThatAppendsAnEntryInEachIteration \
+  define_mutation apply-one-slice-at-the-primary ReplicaProtocol \
+  'PRIMARY_SLICE_COUNT = 2' 'PRIMARY_SLICE_COUNT = 1'

@@ -31,6 +31,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** The side of a {@link Replica} that faces its peers: polls the parts of the protocol and routes messages to them. */
 final class ReplicaProtocol implements PeerSet.Handler {
+    /** A busy primary appends a slice or more per iteration. If it applied only one, a backlog would never drain. */
+    private static final int PRIMARY_SLICE_COUNT = 2;
+
     private final EventLoop loop;
     private final Disk disk;
     private final Storage<?> storage;
@@ -187,7 +190,9 @@ final class ReplicaProtocol implements PeerSet.Handler {
         storage.recordSavedPosition(nowNs, state.getEpoch(), state.getSavedPosition());
         state.recordExternalEpoch(storage.getExternalSavedEnd().getSyncedEpoch());
         storage.poll(nowNs);
-        workCount += storage.applyUpTo(state.getSavedPosition());
+        for (int remaining = state.isPrimary() ? PRIMARY_SLICE_COUNT : 1; remaining > 0; remaining--) {
+            workCount += storage.applyUpTo(state.getSavedPosition());
+        }
         logMaintainer.poll(nowNs);
         return workCount;
     }

@@ -15,7 +15,7 @@ import org.agrona.DirectBuffer;
 /** Forwards a gateway's inputs to the primary of one partition, as far as credit allows, and resends them. */
 final class InputForwarder {
     /** Behind a full window, an order and its answer need the rest of the queue limit for the partition's queue. */
-    private static final long CONGESTED_MAX_QUEUED_NS = MICROSECONDS.toNanos(1_500);
+    private static final long CONGESTED_MAX_QUEUED_NS = MICROSECONDS.toNanos(1_000);
 
     private final EventLoop loop;
     private final OrderLimits limits;

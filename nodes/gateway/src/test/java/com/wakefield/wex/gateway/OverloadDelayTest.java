@@ -91,6 +91,26 @@ class OverloadDelayTest {
         checkAddedDelay(Bottleneck.MATCHER, 10, Answer::answerDelayNs);
     }
 
+    /** The rest of each iteration takes as long as matching an entry, as with many gateways and slow system calls. */
+    @Test
+    void shouldDrainTheBacklogOfAPrimaryThatAppendsAnEntryInEachIteration() {
+        SimulatedProcess primary = exchange.getProcess(exchange.getPrimary(0));
+        primary.enableWriteDelay();
+        primary.getLoop().addAgent(nowNs -> {
+            primary.chargeCpuTime(3 * STEP_NS);
+            return 0;
+        });
+        EventLoop loop = exchange.getSimulation().startProcess("test").getLoop();
+        List<NodeConfig> backups = exchange.getBackups(0);
+        loop.createTimer(() -> exchange.pauseNodes(backups)).schedule(MILLISECONDS.toNanos(20));
+        loop.createTimer(() -> exchange.resumePartition(0)).schedule(MILLISECONDS.toNanos(28));
+
+        List<Answer> answers = sendOrders(0.75, 100);
+
+        assertThat(answers.stream().filter(answer -> !answer.isAccepted()).count())
+                .isZero();
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"SEQUENCER", "MATCHER"})
     void shouldAcceptNearlyTheCapacityAtThreeTimesThat(Bottleneck bottleneck) {
