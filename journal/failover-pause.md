@@ -43,18 +43,26 @@ answered at least 10 ms earlier. Only a session with an unanswered request does 
 **Failed.** Single sessions left healthy gateways: in two of eight surges on one machine, and three times on small machines. The probable cause is a lost packet, which silences one connection for 200 ms; a surge retransmits about 8,000 segments even on loopback.
 A simulated loss does the same. The library now opens one more connection to the silent gateway after 60 ms, and stays if that completes its handshake.
 
+**Cold code did matter in the client.** A session's first resend linked a record's `hashCode`, for 70 ms on a busy host. That method is now written out, and the load generator's warm-up reconnects its sessions.
+With both, the longest cancel after a killed gateway was 88 ms instead of 146, in one run each. They were not measured apart, and the frozen case got worse on a contended host.
+
 ## Measured
 
-`benchmarks/failover FAULT 1500000 9` on 32 cores, one run each, unchecked. The first two ran while the host was contended.
+`benchmarks/failover FAULT 1500000 9` on 32 cores, unchecked, every run. The second series has the two changes to the client. A star marks a contended host. The runs refused 4 to 27% of the requests, also before their faults.
 
-| Fault | Before, ms | Now, ms |
-|---|---|---|
-| `kill-primary`, with all arenas: gap | 50 to 70 | 63, of which 52 until the sockets closed |
-| `kill-primary`: gap | | 43, of which 26 until the sockets closed, 5 for the election and 8 until the gateway had the new primary |
-| `freeze-primary`: gap | 54 | 47 |
-| `kill-backup`: gap | 6 | 21; the sockets closed after 17 |
-| `freeze-gateway`: longest cancel | 2,435 at 10,000/s | 147, of which 85 until the move |
-| `kill-gateway`: longest cancel | 40 at 10,000/s | 146 |
+| Fault | Third release or earlier, ms | First series | Second series |
+|---|---|---|---|
+| `kill-primary` with all arenas: gap | 50 to 70 | 63\*, 52 until the sockets closed | |
+| `kill-primary`: gap | | 43\*, 26 until then | 45\*; 34 |
+| `freeze-primary`: gap | 54 | 47 | |
+| `kill-backup`: gap | 6 | 21 | 42\*, with gaps of 31 before the fault |
+| `freeze-backup`: gap | | | 11 |
+| `kill-gateway`: longest cancel | 40 at 10,000/s | 146 | 88\* |
+| `freeze-gateway`: longest cancel | 2,435 at 10,000/s | 147 | 171\* |
+
+The goals of 20 ms for a killed primary, 10 ms for a killed backup and 40 ms for a killed gateway are not met, and 150 ms for a frozen one only once.
+The gap of 34 ms was 18 until the sockets closed, 10 for the election and 5 until a gateway had the new primary. The election's one slow step is the sync of the epoch; storing the next epoch in advance is the next thing to try.
+After a gateway's failure, the busiest session had 13,000 and 23,000 requests to resend, and their answers took 60 ms.
 
 In simulated time at 200,000 messages/s, a session's cancels are answered 2 ms after its gateway's socket has closed, a partition resumes 3.5 ms after its primary's has, and a silent backup leaves a gap of 3.3 ms.
 So the rest is CPU time or the shared kernel, not round trips.

@@ -48,6 +48,6 @@ A FIX shard just reconnects, and its orders in flight get busy unless they were 
 | `slow-gateway` | one, of 20 sessions: 10.3 ms against 0.2 | 0.05% |
 
 At 1.5 million messages/s on 32 cores (one run each, unchecked), the handover came 0.46 s after the first pause, and the move of 67 sessions to a spare 0.49 s. Those runs refused 5.7% and 4.5%,
-and the others of that series 6 to 10%, as much before their faults as after, so they do not show the fault's own share.
+and the others of that series on a quiet host 6 to 10%, as much before their faults as after, so they do not show the fault's own share.
 
 Part of the gain over 21% and 13% is that of the [two order limits](two-order-limits.md).
