@@ -25,6 +25,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [warm-up](warm-up.md) | Why the first surge of a process was its slowest |
 | [cpu-plan](cpu-plan.md) | Time slices, pinning, the number of gateways and JVM options |
 | [one-partition](one-partition.md) | One partition at 1.5 million messages a second, against Aeron Cluster |
+| [replica-loop](replica-loop.md) | Acknowledging to both peers, matching in slices or on a second thread, and the cost per message |
 | [order-age](order-age.md) | Measuring an order's whole wait, stopping at a stall, and sharing the window |
 | [two-order-limits](two-order-limits.md) | A queue limit on running clocks, and a deadline for everything else |
 | [slow-machines](slow-machines.md) | One health measure, and when a primary or a gateway gives its work away |
@@ -49,6 +50,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | Entry | Subject |
 |---|---|
 | [synced-journal](synced-journal.md) | Syncing by default, on any two journals |
+| [direct-appends](direct-appends.md) | Direct I/O into zeroed segments, and what else did or did not shorten a sync |
 | [io-scheduler](io-scheduler.md) | One paced scheduler for all bulk I/O |
 | [archive-ownership](archive-ownership.md) | Who may write to an archive |
 | [compact-journal](compact-journal.md) | Packing orders for the wire and the file, and the limits that counted bytes |
