@@ -28,6 +28,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: 'wex_has_history{node="replica-0-0"}'
+        values: 0x20
+      - series: 'wex_has_history{node="replica-0-1"}'
+        values: 0x10 1x9
+    alert_rule_test:
+      - alertname: WexHistoryIncomplete
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: warning, node: replica-0-0 }
+            exp_annotations: { summary: "replica-0-0 lacks part of the day's logs" }
+
+  - interval: 1m
+    input_series:
       - { series: 'wex_disk_free_bytes{kind="replica", node="replica-0-0"}', values: '5x20' }
       - { series: 'wex_disk_size_bytes{kind="replica", node="replica-0-0"}', values: '100x20' }
       - { series: 'wex_disk_free_bytes{kind="replica", node="replica-0-1"}', values: '11x20' }
