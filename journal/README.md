@@ -61,6 +61,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [histories](histories.md) | Naming each cold election, so that a restore is found by comparison and repeats no ID |
 | [day-rollover](day-rollover.md) | Opening a day with two replicas, moving yesterday aside safely, and correcting a date |
 | [rebuild](rebuild.md) | Rebuilding a wiped replica at the peak rate |
+| [day-length](day-length.md) | Restarts, recoveries and exports that took time per message of the day |
 | [partition-recovery](partition-recovery.md) | Resuming a partition that has lost saved entries without reusing numbers |
 | [backup-and-standby](backup-and-standby.md) | One follower for backups and a second site, the consistent cut, and promotion |
 
