@@ -2,7 +2,7 @@
 
 # Sessions and retries
 define_mutation no-resend-after-failover InputForwarder \
-  'window.resendAll(link, scheduler.hasWaitingRoutes());' ''
+  'window.resendAll(link, scheduler.hasOverdueCancel());' ''
 define_mutation busy-for-a-possibly-effective-id SessionRoute \
   'isFinal = isUnusedId(input.request(), Booleans.decode(input.knownDuplicate()));' 'isFinal = true;'
 define_mutation forward-a-retry-of-a-busy-id RequestRouter \

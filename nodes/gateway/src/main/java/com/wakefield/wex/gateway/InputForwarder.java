@@ -44,7 +44,7 @@ final class InputForwarder {
 
     /** Returns how long an order may have waited and still be held. */
     long getMaxQueuedNs() {
-        return window.isFull() || !window.isAnswering() ? CONGESTED_MAX_QUEUED_NS : OrderLimits.MAX_QUEUED_NS;
+        return window.isCongested() ? CONGESTED_MAX_QUEUED_NS : OrderLimits.MAX_QUEUED_NS;
     }
 
     long getAcknowledgedCount() {
@@ -115,7 +115,7 @@ final class InputForwarder {
 
     /** Sends the unanswered inputs again, and then the pending ones. */
     void resendAll(ReplicaLink link) {
-        window.resendAll(link, scheduler.hasWaitingRoutes());
+        window.resendAll(link, scheduler.hasOverdueCancel());
         scheduler.forwardPendingInputs();
         link.getConnection().flush();
     }

@@ -29,8 +29,8 @@ final class InputScheduler {
         }
     }
 
-    boolean hasWaitingRoutes() {
-        return !waitingRoutes.isEmpty();
+    boolean hasOverdueCancel() {
+        return waitingRoutes.stream().anyMatch(SessionRoute::hasOverdueCancel);
     }
 
     /** Uses all available credit for pending inputs. Afterwards, any remaining credit is free for new ones. */
@@ -55,7 +55,7 @@ final class InputScheduler {
             }
         }
         forwardPendingInputs();
-        if (hasWaitingRoutes()) {
+        if (!waitingRoutes.isEmpty()) {
             expiryTimer.schedule(EXPIRY_INTERVAL_NS);
         }
     }

@@ -84,7 +84,12 @@ final class InputWindow {
         heldSequence = inputs.getTailSequence();
     }
 
-    boolean isFull() {
+    /** Returns whether a queue or a long silence holds inputs back, and not just the restart after an outage. */
+    boolean isCongested() {
+        return (isFull() && !congestionWindow.isSlowStart()) || !isAnswering();
+    }
+
+    private boolean isFull() {
         return totalCost >= getSize();
     }
 
@@ -141,7 +146,7 @@ final class InputWindow {
         return inputs.getTailSequence() - 1;
     }
 
-    /** {@code hasBacklog} tells whether further inputs have been held. */
+    /** {@code hasBacklog} tells whether cancels have been held for longer than an order may be. */
     void resendAll(ReplicaLink primary, boolean hasBacklog) {
         if (hasBacklog) {
             congestionWindow.restart(totalCost);
@@ -221,7 +226,7 @@ final class InputWindow {
     }
 
     /** A silent partition may only be paused, so it gets inputs until the oldest is later than an order may be. */
-    boolean isAnswering() {
+    private boolean isAnswering() {
         return delayController.getTransitDelayNs(loop.getRunningClock().getNowNs()) <= limits.getMaxDelayNs();
     }
 

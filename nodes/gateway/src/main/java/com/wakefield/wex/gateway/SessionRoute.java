@@ -85,6 +85,10 @@ final class SessionRoute {
         return pendingInputs.hasOverdueCancel() || !forwarder.isAcknowledged(lastLinkSequence);
     }
 
+    boolean hasOverdueCancel() {
+        return pendingInputs.hasOverdueCancel();
+    }
+
     int getPendingBytes() {
         return waiting ? pendingInputs.size() * PendingInputQueue.SLOT_LENGTH : 0;
     }

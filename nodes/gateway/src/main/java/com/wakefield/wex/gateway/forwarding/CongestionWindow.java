@@ -55,6 +55,11 @@ public final class CongestionWindow {
         return Math.min(size, computeMaxSize(oldestAgeNs));
     }
 
+    /** Returns whether no queue has appeared since {@link #restart}, and inputs still wait. */
+    public boolean isSlowStart() {
+        return isSlowStart;
+    }
+
     /** Returns the limit of a window that has seen no queue. */
     public static int computeMaxSize(long oldestAgeNs) {
         return (int) Math.min(UNLIMITED, MAX_COST_PER_MS * (MAX_BURST_NS + oldestAgeNs) / MILLISECONDS.toNanos(1));
@@ -82,6 +87,7 @@ public final class CongestionWindow {
             }
         } else if (!wasFull) {
             queueStartNs = NO_QUEUE;
+            isSlowStart = false;
             setSize(2L * size);
         } else {
             if (!isLimiting && queuedNs <= TARGET_QUEUE_NS) {
