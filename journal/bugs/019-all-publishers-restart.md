@@ -10,7 +10,7 @@ Status: open.
 
 **Attempts.** None since [the warm-up is skipped](../feed-failover.md#not-fixed) in this case. The start of a process alone exceeds the
 limit, so more frequent checkpoints would not keep it. Some running process must already have the books, which is what another publisher is.
-Serving them from a replica would let subscribers delay matching. [Starting from a replica's snapshot](../day-length.md#publishers) bounds the replay, but a restart still took 2.4 s or more.
+Serving them from a replica would let subscribers delay matching. [Starting from a replica's snapshot](../day-length.md#publishers) bounds the replay, but a restart still took about 2 s at best.
 
 **Test.** `PublisherNodeTest.shouldCatchUpInTimeAfterARestartOfAllPublishers`, an expected failure, shows the replay.
 
