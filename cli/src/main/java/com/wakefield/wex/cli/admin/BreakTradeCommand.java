@@ -54,7 +54,14 @@ final class BreakTradeCommand extends AdminSubcommand {
         TradeFinder finder = new TradeFinder(matchId, status.brokenMatchIds());
         PartitionTrades.readReports(
                 client.getConfig(), primary, status, client.getOperator(), client.getTimeout(), finder);
-        return finder.findBreak().orElseThrow(this::createUnknownTradeError);
+        TradeBreak tradeBreak = finder.findBreak().orElseThrow(this::createUnknownTradeError);
+        long symbol = tradeBreak.decodeFills().get(0).symbol();
+        // A rename has copied the last price to another book, which the break would not reach.
+        if (status.symbols().stream().anyMatch(book -> book.symbol() == symbol && book.delisted())) {
+            throw new IllegalStateException("symbol " + Symbols.decode(symbol)
+                    + " is delisted or renamed; undo that, break the trade, and then run set-reference-price");
+        }
+        return tradeBreak;
     }
 
     /** The other partitions get only the audit record, if they are up. */

@@ -1,5 +1,6 @@
 package com.wakefield.wex.cli.admin;
 
+import com.wakefield.wex.config.RenamedSymbolsFile.Rename;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.toMap;
 
@@ -90,12 +91,21 @@ record NextDayPlan(ClusterConfig config, Collection<PartitionStatus> statuses) {
                             commands.add(MarketCommand.forHalt(Symbols.decode(book.symbol()), book.haltReason())));
             status.symbols().stream()
                     .filter(SymbolStatus::restrictsNextDaysShortSales)
-                    .forEach(book -> commands.add(
-                            new MarketCommand(Action.RESTRICT_SHORT_SALES, Symbols.decode(book.symbol()))));
+                    .map(book -> applyRenames(config.renamedSymbols(), Symbols.decode(book.symbol())))
+.forEach(symbol -> commands.add(new MarketCommand(Action.RESTRICT_SHORT_SALES, symbol)));
             status.listBlockedMembers(config).forEach(member -> commands.add(new MarketCommand(Action.BLOCK, member)));
         }
         ReferenceData.findFirstHalts(config, statuses)
                 .forEach((symbol, reason) -> commands.add(MarketCommand.forHalt(symbol, reason)));
         return List.copyOf(commands);
+    }
+
+    /** Returns the name that {@code symbol} has after {@code renames}, which are in their order. */
+    static String applyRenames(List<Rename> renames, String symbol) {
+        String name = symbol;
+        for (Rename rename : renames) {
+            name = rename.oldSymbol().equals(name) ? rename.newSymbol() : name;
+        }
+        return name;
     }
 }

@@ -199,7 +199,10 @@ final class SymbolCommands {
             MatcherStatuses matchers = MatcherStatuses.readAll(client);
             matchers.requireClosedMarket("renaming a symbol");
             SymbolStatus status = requireJournaled(matchers, symbol);
-            changeConfig(client, matchers.addChecks(draft -> renameSymbol(draft, matchers, status)));
+            MarketCommand[] inheritedCommands = status.restrictsShortSales()
+                    ? new MarketCommand[] {new MarketCommand(Action.RESTRICT_SHORT_SALES, SymbolsFile.parseSymbol(newSymbol))}
+                    : new MarketCommand[0];
+            changeConfig(client, matchers.addChecks(draft -> renameSymbol(draft, matchers, status)), inheritedCommands);
         }
 
         private void renameSymbol(ClusterDirectory draft, MatcherStatuses matchers, SymbolStatus status) {

@@ -1,5 +1,8 @@
 package com.wakefield.wex.cli.admin;
 
+import com.wakefield.wex.config.RenamedSymbolsFile.Rename;
+import org.junit.jupiter.api.Test;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.Listing;
@@ -26,9 +29,17 @@ class NextDayPlanTest {
                 12_0000,
                 0,
                 0,
-                false);
+                false, false);
 
         assertThat(NextDayPlan.getClosingPrice(new Listing("ACME", 10_0000, 1, 0), status))
                 .isEqualTo(expectedPrice);
+    }
+
+    @Test
+    void shouldFollowASymbolThroughTheDaysRenames() {
+        List<Rename> renames = List.of(new Rename("A", "B", false), new Rename("B", "C", false));
+
+        assertThat(NextDayPlan.applyRenames(renames, "A")).isEqualTo("C");
+        assertThat(NextDayPlan.applyRenames(renames, "D")).isEqualTo("D");
     }
 }
