@@ -19,4 +19,7 @@ The reference book keeps every trade and ignores the input's ordinals, so the pr
 **ITCH shows an auction as one cross** under its last match ID. A `B` with one trade's ID would remove either nothing or everything, so the matcher keeps 32 bytes per auction,
 and the feed breaks the cross and repeats the rest.
 
+**A renamed symbol** has copied its last price to another book, so a break in the old one left a wrong next reference price. The command now refuses it. A rename also dropped
+Rule 201's restriction, which now follows the new name.
+
 **FIX** reuses the message of a void fill, but a break has its own ExecID, since a recovery can void the break and keep the fill.

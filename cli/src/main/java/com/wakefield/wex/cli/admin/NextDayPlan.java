@@ -1,6 +1,5 @@
 package com.wakefield.wex.cli.admin;
 
-import com.wakefield.wex.config.RenamedSymbolsFile.Rename;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.toMap;
 
@@ -10,6 +9,7 @@ import com.wakefield.wex.config.Listings;
 import com.wakefield.wex.config.MarketCommand;
 import com.wakefield.wex.config.MarketCommand.Action;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.RenamedSymbolsFile.Rename;
 import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
 import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
 import com.wakefield.wex.partition.ReferenceData;
@@ -92,7 +92,7 @@ record NextDayPlan(ClusterConfig config, Collection<PartitionStatus> statuses) {
             status.symbols().stream()
                     .filter(SymbolStatus::restrictsNextDaysShortSales)
                     .map(book -> applyRenames(config.renamedSymbols(), Symbols.decode(book.symbol())))
-.forEach(symbol -> commands.add(new MarketCommand(Action.RESTRICT_SHORT_SALES, symbol)));
+                    .forEach(symbol -> commands.add(new MarketCommand(Action.RESTRICT_SHORT_SALES, symbol)));
             status.listBlockedMembers(config).forEach(member -> commands.add(new MarketCommand(Action.BLOCK, member)));
         }
         ReferenceData.findFirstHalts(config, statuses)

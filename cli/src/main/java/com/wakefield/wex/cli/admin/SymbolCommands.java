@@ -200,7 +200,9 @@ final class SymbolCommands {
             matchers.requireClosedMarket("renaming a symbol");
             SymbolStatus status = requireJournaled(matchers, symbol);
             MarketCommand[] inheritedCommands = status.restrictsShortSales()
-                    ? new MarketCommand[] {new MarketCommand(Action.RESTRICT_SHORT_SALES, SymbolsFile.parseSymbol(newSymbol))}
+                    ? new MarketCommand[] {
+                        new MarketCommand(Action.RESTRICT_SHORT_SALES, SymbolsFile.parseSymbol(newSymbol))
+                    }
                     : new MarketCommand[0];
             changeConfig(client, matchers.addChecks(draft -> renameSymbol(draft, matchers, status)), inheritedCommands);
         }

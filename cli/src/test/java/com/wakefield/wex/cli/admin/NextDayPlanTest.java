@@ -1,15 +1,15 @@
 package com.wakefield.wex.cli.admin;
 
-import com.wakefield.wex.config.RenamedSymbolsFile.Rename;
-import org.junit.jupiter.api.Test;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.config.RenamedSymbolsFile.Rename;
 import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.auction.HaltReason;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,7 +29,8 @@ class NextDayPlanTest {
                 12_0000,
                 0,
                 0,
-                false, false);
+                false,
+                false);
 
         assertThat(NextDayPlan.getClosingPrice(new Listing("ACME", 10_0000, 1, 0), status))
                 .isEqualTo(expectedPrice);

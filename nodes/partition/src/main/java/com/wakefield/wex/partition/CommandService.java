@@ -332,7 +332,8 @@ final class CommandService {
                     book.getLastOrReferencePrice(),
                     book.getCollarBasisPoints(),
                     book.getLuldTier(),
-                    book.shortSales.isInEffect(), book.shortSales.isTriggeredToday()));
+                    book.shortSales.isInEffect(),
+                    book.shortSales.isTriggeredToday()));
         }
         List<MarketOperations.SessionStatus> sessions = new ArrayList<>();
         for (int session : engine.getSessionsWithRules()) {

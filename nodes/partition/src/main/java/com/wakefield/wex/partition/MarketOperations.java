@@ -151,7 +151,8 @@ public final class MarketOperations {
             int lastOrReferencePrice,
             int collarBasisPoints,
             int luldTier,
-            boolean restrictsShortSales, boolean restrictsNextDaysShortSales) {}
+            boolean restrictsShortSales,
+            boolean restrictsNextDaysShortSales) {}
 
     /** The journaled rules of a trading session. */
     public record SessionStatus(int session, SessionRules rules) {}

@@ -45,10 +45,11 @@ class LoadIT extends SystemTestBase {
         String rows = LongStream.rangeClosed(1, 40)
                 .mapToObj(orderId -> (orderId - 1) * 50_000 + "," + (1 + orderId % 2) + ",enter," + orderId + ",,ACME,"
                         + (orderId % 2 == 0
-                                ? "buy,1,10.00,day,,,,\n"
-                                : "sell,1,10.00,day,exempt,principal,'-1,\"a,b\"\n"))
+                                ? "buy,1,10.00,day,,,,,,\n"
+                                : "sell,1,10.00,day,exempt,principal,'-1,\"a,b\",100,\n"))
                 .collect(joining());
-        String orders = ORDERS_HEADER.replace("\n", ",short_sale,capacity,account,tag\n") + rows;
+        String orders =
+                ORDERS_HEADER.replace("\n", ",short_sale,capacity,account,tag,display_quantity,min_quantity\n") + rows;
         writeWorkload("W", "");
         TextFiles.write(workingDirectory.resolve("W/orders.csv"), orders);
         createCluster("--symbols W/symbols.csv");
@@ -58,8 +59,8 @@ class LoadIT extends SystemTestBase {
 
         assertThat(workingDirectory.resolve("O/orders.csv")).hasContent(orders);
         assertThat(TextFiles.read(workingDirectory.resolve("O/reports.csv")))
-                .containsPattern("\n2,filled,.*,exempt,principal,'-1,\"a,b\",member-1\n")
-                .containsPattern("\n1,filled,.*,,,,,member-2\n");
+                .containsPattern("\n2,filled,.*,exempt,principal,'-1,\"a,b\",100,,member-1\n")
+                .containsPattern("\n1,filled,.*,,,,,,,member-2\n");
     }
 
     private void writeWorkload(String name, String rows) throws IOException {
