@@ -11,7 +11,7 @@ ones: coordinated omission. The timing also ended at the acknowledgement, so it 
 | A timestamp in each slot of the input window | Not built. It ends at the acknowledgement, so it misses a paused report source, and it depends on how admission works |
 | An arrival time that the matcher echoes | Not built: eight more bytes in every input and report, in the journal too |
 | A hash map per login, by request ID | Not built. It grows during a stall and for a member that does not read, and a member chooses the keys |
-| Timing every n-th request, with a weight | Not built. An answer must still be recognized as sampled, and the rate of sampling must follow the load |
+| Timing every n-th request, with a weight | [Added later](congestion-window.md#the-gateways-cpu-time), by a hash of the ID. An answer must still be recognized as sampled, and the rate of sampling must follow the load |
 | One direct-mapped table per gateway, by login and request ID | Chosen: fixed memory, constant time, and only two call sites on the path |
 
 On a collision the newer request is not timed. Evicting the older one would drop exactly the slow requests. A slot is given up after 10 s,

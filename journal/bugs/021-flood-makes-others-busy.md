@@ -23,6 +23,8 @@ answers take 1 ms to read. The size is the smaller of the last two measurements,
 the delay. For 3,000 held cancels on a simulated CPU of a tenth of the usual speed, another member's `BUSY` fell from 53 to 0, and at the usual speed from 6 to 0.
 The gain was not measured on real processes.
 
+A [slow start of the window](../congestion-window.md) has since replaced those batches.
+
 Pausing such a FIX connection after each read was built, but not kept. On three crowded cores, another session's `BUSY` in three floods was 50 to 82% without
 a pause, 13 to 37% with 1 ms, and 16 to 26% with 3 ms, against 3 to 22% between floods. But 1 ms limits the connection to about 20,000 messages/s.
 A session that always sends more would never catch up after a stall, and its cancels would wait without bound.
