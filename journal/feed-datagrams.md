@@ -94,8 +94,12 @@ One relay on loopback with 12,000 symbols, 20,000 orders/s and healthy subscribe
 | Subscribers | Cores |
 |---|---|
 | 8,000 over TCP, with packed books | 0.64 |
-| 8,000 as datagrams, all threads | 0.67 |
+| 8,000 as datagrams, all threads | 0.67, and 0.64 after the pacer's fix |
 | 5,000 WebSocket, each book through Netty's pipeline | 0.81 |
 | **5,000 WebSocket, a round framed in one buffer** | 0.53 |
+
+In those runs, on a host with a load average near 55, p99 staleness was 153 ms over TCP, but 238 and 263 ms as datagrams. The cause is not traced. The suspect is the pacer, which two late acknowledgements of a healthy subscriber start for 2 s.
+
+One account's 100 subscribers of all 12,000 symbols were accepted, and took 0.12 cores and 456 MiB of the relay. They did not keep up: 339,036 books lagged at the end. They shared one thread of the load generator, which is the likely limit.
 
 So datagrams save packets, not CPU time. `wex cluster plan` takes 120,000 updates/s per edge relay for them, and half of TCP's 40,000 for the other two. WebSocket was not measured on small machines.
