@@ -38,6 +38,7 @@ Real runs are single and unchecked. Those of half the surge shared their host an
 | With holding | 2.1 |
 | Later versions, with 3% withheld | 0.8, 1.5, 5.7, 6.0. The last had a stall of 77 ms, and the one before it a matcher at about 60% load |
 | Nothing withheld: any wait counts / only a standing one | 0.63 / 0.28. Refusals behind the window fell from 53,000 to 800 |
+| The final version: nothing / 3% withheld | 1.3 / 2.0, nearly all in three or four of the 15 seconds. Their cause was not determined |
 
 | The whole surge, 32 slower cores, 8 gateways, before the second slice | Quiet | 3% withheld |
 |---|---|---|
@@ -74,4 +75,5 @@ In half the surge, socket calls take 65% of a gateway's loop, and no method of i
 `RequestMeter` was the largest part, at 8%. Above 10,000 requests a second it now times one in 16, and logins share their codecs. The gain of both is below the noise of these runs.
 Packing orders and reports on links was not built: all socket calls of that single session, the member's included, were 19% of the loop.
 
-10,000 sessions on two gateways at 150,000 messages/s still get about 6% `BUSY`. Nearly every message needs a read and a write of its own, and the refusals are of orders that have waited in members' sockets.
+10,000 sessions on two gateways at 150,000 messages/s got 6, 7 and, in the final version, 0.6% `BUSY`. Nearly every message needs a read and a write of its own, and most refusals were of orders that had waited in members' sockets.
+One session at 1.5 million messages/s gets 11.6%, against 11.2% before these changes.
