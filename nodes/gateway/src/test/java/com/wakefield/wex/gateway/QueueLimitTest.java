@@ -13,6 +13,7 @@ import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.testsupport.Frames;
+import com.wakefield.wex.testsupport.SimulatedLink;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.time.Duration;
 import java.util.HashMap;
@@ -30,9 +31,6 @@ import org.junit.jupiter.params.provider.CsvSource;
  * effect.
  */
 class QueueLimitTest {
-    /** A deadline is converted early, by up to the delay of a probe's reply. */
-    private static final int MAX_LINK_DELAY_US = 150;
-
     @AutoClose
     private final TestExchange exchange = TestExchange.createWithAllowanceMs(0);
 
@@ -91,14 +89,14 @@ class QueueLimitTest {
         exchange.runForMs(3);
         long newOrderId = member.sendOrder(ACME);
         exchange.runForMs(3);
-        int errorUs = resumePrimary() + MAX_LINK_DELAY_US;
+        int wakeUpUs = resumePrimary();
 
         ReportDecoder refusal = member.waitForAnswer(oldOrderId);
         assertThat(refusal.reportType()).isEqualTo(BUSY);
         assertThat(refusal.reportSequence()).isEqualTo(2);
-        assertThat(refusal.queuedUs()).isBetween(5_001, 6_000 + errorUs);
+        assertThat(refusal.queuedUs()).isBetween(5_001, 6_000 + wakeUpUs);
         assertThat(member.waitForAnswer(newOrderId).reportType()).isEqualTo(ACCEPTED);
-        assertThat(member.waitForAnswer(newOrderId).queuedUs()).isBetween(2_000, 3_000 + errorUs);
+        assertThat(member.waitForAnswer(newOrderId).queuedUs()).isBetween(2_000, 3_000 + wakeUpUs);
         exchange.waitForAnswers(dropCopy);
         assertThat(dropCopy.getReportTypes()).containsExactly(ACCEPTED, BUSY, ACCEPTED);
     }
@@ -106,17 +104,18 @@ class QueueLimitTest {
     @ParameterizedTest
     @CsvSource({"0, ACCEPTED", "2000, BUSY"})
     void shouldAddTheWaitsOfAllStages(int earlierQueuedUs, ReportType expectedType) {
+        removeLinkJitter();
         gateway.pause();
         primary.pause();
         long orderId = member.sendOrder(ACME, earlierQueuedUs);
         exchange.runForMs(2);
         gateway.resume();
         exchange.runForMs(2);
-        int errorUs = resumePrimary() + MAX_LINK_DELAY_US;
+        primary.resume();
 
         ReportDecoder answer = member.waitForAnswer(orderId);
         assertThat(answer.reportType()).isEqualTo(expectedType);
-        assertThat(answer.queuedUs() - earlierQueuedUs).isBetween(3_500, 4_000 + errorUs);
+        assertThat(answer.queuedUs() - earlierQueuedUs).isBetween(3_500, 4_100);
     }
 
     @Test
@@ -237,6 +236,20 @@ class QueueLimitTest {
         primary.execute(() -> wakeUpNs.set(exchange.getSimulation().getNowNs()));
         exchange.getSimulation().runUntil(() -> wakeUpNs.get() > 0, Duration.ofMillis(1));
         return (int) TimeUnit.NANOSECONDS.toMicros(wakeUpNs.get() - startNs);
+    }
+
+    /** A deadline is converted early by the delay of a probe's reply, which an equal delay from the member offsets. */
+    private void removeLinkJitter() {
+        List<String> hosts = List.of(
+                "member", exchange.getGateway(0).host(), exchange.getPrimary(0).host());
+        for (String source : hosts) {
+            for (String target : hosts) {
+                SimulatedLink link = exchange.getSimulation().getNetwork().getLink(source, target);
+                link.setLatencyNs(0);
+                link.setFixedDelayNs(50_000);
+            }
+        }
+        exchange.runForMs(500);
     }
 
     private void sendOrdersForMs(int durationMs) {

@@ -3,6 +3,7 @@ package com.wakefield.wex.marketdata;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.client.feed.FeedTransport;
 import com.wakefield.wex.config.NodeConfig;
 import java.util.List;
 import java.util.Map;
@@ -12,18 +13,26 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The simulated time that a stalled subscriber needs to catch up, at an interval of 250 ms behind three tiers, with
  * round trips of 8 ms. Its relay is relay-3-0, and the next one is relay-3-1, a child of relay-2-1.
  */
+@ParameterizedClass
+@EnumSource(FeedTransport.class)
 class CatchUpTest {
     private static final int TIMEOUT_MS = 3_000;
 
     private final SimulatedFeed feed = new SimulatedFeed(1, 1, 2, 3);
     private VerifyingSubscriber subscriber;
+
+    CatchUpTest(FeedTransport transport) {
+        feed.transport = transport;
+    }
 
     @BeforeEach
     void stallSubscriber() {

@@ -9,6 +9,7 @@ import com.wakefield.wex.client.feed.Conflation;
 import com.wakefield.wex.client.feed.FailoverOptions;
 import com.wakefield.wex.client.feed.FeedConnector;
 import com.wakefield.wex.client.feed.FeedOptions;
+import com.wakefield.wex.client.feed.FeedTransport;
 import com.wakefield.wex.client.feed.TradingStatus;
 import com.wakefield.wex.marketdata.conflation.FeedLimits;
 import com.wakefield.wex.protocol.ControlInputs;
@@ -22,11 +23,19 @@ import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.Credentials;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
+@ParameterizedClass
+@EnumSource(FeedTransport.class)
 class ConflatedFeedTest {
     private final SimulatedFeed feed = new SimulatedFeed(1, 1, 1, 1);
+
+    ConflatedFeedTest(FeedTransport transport) {
+        feed.transport = transport;
+    }
 
     @AfterEach
     void closeFeed() {

@@ -14,11 +14,19 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Whether a subscriber moves when its updates are delayed. A paused relay stands for TCP's retransmission delay. */
+@ParameterizedClass
+@EnumSource(FeedTransport.class)
 class DelayedUpdatesTest {
     private final SimulatedFeed feed = new SimulatedFeed(1, 2);
     private VerifyingSubscriber subscriber;
+
+    DelayedUpdatesTest(FeedTransport transport) {
+        feed.transport = transport;
+    }
 
     @AfterEach
     void closeFeed() {
@@ -98,6 +106,7 @@ class DelayedUpdatesTest {
 
     @Test
     void shouldNotReconnectBecauseOfPacketLossAlone() {
+        feed.transport = FeedTransport.AUTO;
         assertStaysDespitePacketLoss();
     }
 

@@ -2,6 +2,7 @@ package com.wakefield.wex.marketdata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.client.feed.FeedTransport;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.testsupport.SimulatedProcess;
@@ -12,12 +13,21 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass
+@EnumSource(FeedTransport.class)
 class FeedFailoverTest {
+    private final FeedTransport transport;
     private SimulatedFeed feed;
     private List<VerifyingSubscriber> subscribers;
+
+    FeedFailoverTest(FeedTransport transport) {
+        this.transport = transport;
+    }
 
     @AfterEach
     void closeFeed() {
@@ -178,6 +188,7 @@ class FeedFailoverTest {
     @ValueSource(ints = {0, 100})
     void shouldLeaveAParentThatGetsNoSubscriptions(int tradingTimeMs) {
         feed = new SimulatedFeed(1, 2, 2);
+        feed.transport = transport;
         feed.subscribeToAll(0, 1, 0);
         feed.tradeFor(200);
 
@@ -234,6 +245,7 @@ class FeedFailoverTest {
 
     private void startFeed(long seed) {
         feed = new SimulatedFeed(seed, 2, 2);
+        feed.transport = transport;
         subscribers = List.of(feed.subscribeToAll(0, 10, 0), feed.subscribeToAll(1, 1, 20));
         feed.tradeFor(200);
     }

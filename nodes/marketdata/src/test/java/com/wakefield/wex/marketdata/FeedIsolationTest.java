@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.client.feed.Book;
+import com.wakefield.wex.client.feed.FeedTransport;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.marketdata.conflation.FeedLimits;
 import com.wakefield.wex.protocol.Frame;
@@ -24,14 +25,23 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** One account's floods on a relay's ports, and what the subscribers of the same relay see meanwhile. */
+@ParameterizedClass
+@EnumSource(FeedTransport.class)
 class FeedIsolationTest {
     private static final String RELAY = "relay-1-0";
 
     private final SimulatedFeed feed = new SimulatedFeed(1, 1);
     private final SimulatedProcess flooder = feed.simulation.startProcess("flooder");
-    private final VerifyingSubscriber subscriber = feed.startSubscriber(0, 1, 0);
+    private final VerifyingSubscriber subscriber;
+
+    FeedIsolationTest(FeedTransport transport) {
+        feed.transport = transport;
+        subscriber = feed.startSubscriber(0, 1, 0);
+    }
 
     @BeforeEach
     void subscribe() {

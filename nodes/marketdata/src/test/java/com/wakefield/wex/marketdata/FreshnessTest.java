@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.client.feed.Book;
+import com.wakefield.wex.client.feed.FeedTransport;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.transport.Endpoint;
 import java.util.HashSet;
@@ -14,10 +15,14 @@ import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The age of books on their reader's clock, and the moves that it causes. */
+@ParameterizedClass
+@EnumSource(FeedTransport.class)
 class FreshnessTest {
     private static final String MOVE = "{'type':'move'}";
     private static final String CONFIRMATION_PREFIX = "{'type':'confirmation','time_ms':";
@@ -25,6 +30,10 @@ class FreshnessTest {
 
     @AutoClose
     private final SimulatedFeed feed = new SimulatedFeed(1, 2);
+
+    FreshnessTest(FeedTransport transport) {
+        feed.transport = transport;
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 100, 5_000})

@@ -3,6 +3,7 @@ package com.wakefield.wex.marketdata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.client.feed.FeedConnector;
+import com.wakefield.wex.client.feed.FeedTransport;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.marketdata.link.ParentLink;
 import com.wakefield.wex.protocol.Symbols;
@@ -17,14 +18,23 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Failover in the first partition while the second has no feed. */
+@ParameterizedClass
+@EnumSource(FeedTransport.class)
 class PartialOutageTest {
+    private final FeedTransport transport;
     private SimulatedFeed feed;
+
+    PartialOutageTest(FeedTransport transport) {
+        this.transport = transport;
+    }
 
     @AfterEach
     void closeFeed() {
@@ -144,6 +154,7 @@ class PartialOutageTest {
                 seed,
                 new MockPartition(TestClusters.LISTINGS),
                 TestClusters.createCluster(Collections.nCopies(1 + seed % 2, 3), 2));
+        feed.transport = transport;
         List<VerifyingSubscriber> subscribers = IntStream.range(0, 3)
                 .mapToObj(index -> feed.subscribeToAll(index, index == 0 ? 1 : 10, 0))
                 .toList();
@@ -217,6 +228,7 @@ class PartialOutageTest {
                 1,
                 new MockPartition(TestClusters.LISTINGS),
                 TestClusters.createCluster(Collections.nCopies(tierCount, 2), 2));
+        feed.transport = transport;
     }
 
     private void stopSecondPartition() {

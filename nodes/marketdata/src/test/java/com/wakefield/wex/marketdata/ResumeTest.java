@@ -2,14 +2,19 @@ package com.wakefield.wex.marketdata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.client.feed.FeedTransport;
 import com.wakefield.wex.protocol.codec.Side;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Subscribers that resume with a symbol sequence which the relay's book has not reached. */
+@ParameterizedClass
+@EnumSource(FeedTransport.class)
 class ResumeTest {
     private static final String REJECTION = "{'type':'rejected','symbol':'ACME','reason':'unknown_sequence'}";
 
@@ -17,6 +22,10 @@ class ResumeTest {
     private final SimulatedFeed feed = new SimulatedFeed(1, 1);
 
     private final SimulatedBrowser browser = new SimulatedBrowser(feed, "relay-1-0");
+
+    ResumeTest(FeedTransport transport) {
+        feed.transport = transport;
+    }
 
     @ParameterizedTest
     @ValueSource(strings = {"['ACME']", "'all'"})

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.client.feed.Book;
+import com.wakefield.wex.client.feed.FeedTransport;
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.Listings;
 import com.wakefield.wex.protocol.Symbols;
@@ -18,10 +19,14 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A book whose path is slow, but not silent, is marked as stale within the limit of {@code FEED_STALE_MARK}. */
+@ParameterizedClass
+@EnumSource(FeedTransport.class)
 class SlowPathTest {
     private static final List<Listing> LISTINGS = Listings.assignPartitions(Listings.generate(1_000), 1);
     private static final List<Long> SYMBOLS =
@@ -33,12 +38,17 @@ class SlowPathTest {
     private final SimulatedFeed feed =
             new SimulatedFeed(1, new MockPartition(LISTINGS), TestClusters.createCluster(List.of(1, 1), 1, LISTINGS));
 
-    private final VerifyingSubscriber subscriber = feed.startSubscriber(0, 10, 100);
+    private final VerifyingSubscriber subscriber;
 
     /** By symbol, the time at which the book had reached each sequence. */
     private final Map<Long, NavigableMap<Long, Integer>> sequenceTimesMs = new HashMap<>();
 
     private int nowMs;
+
+    SlowPathTest(FeedTransport transport) {
+        feed.transport = transport;
+        subscriber = feed.startSubscriber(0, 10, 100);
+    }
 
     @BeforeEach
     void subscribeToAllSymbols() {

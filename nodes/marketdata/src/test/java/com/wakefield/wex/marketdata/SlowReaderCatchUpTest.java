@@ -5,16 +5,21 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.client.feed.FeedTransport;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The simulated time from the last order until a subscriber that reads 5 kB/s has ten current ten-level books. */
+@ParameterizedClass
+@EnumSource(FeedTransport.class)
 class SlowReaderCatchUpTest {
     private static final int READ_BYTES_PER_SECOND = 5_000;
     private static final long CATCH_UP_LIMIT_MS = 1_000;
@@ -22,6 +27,12 @@ class SlowReaderCatchUpTest {
 
     /** Short reads delay each pong until the bytes before its ping have been charged. */
     private static final int MAX_READ_BYTES = 50;
+
+    private final FeedTransport transport;
+
+    SlowReaderCatchUpTest(FeedTransport transport) {
+        this.transport = transport;
+    }
 
     @Test
     void shouldCatchUpWithin450MsWithoutAPause() {
@@ -51,7 +62,7 @@ class SlowReaderCatchUpTest {
     }
 
     /** Varies the time of the last order, and the delay from it to the start of the pause. */
-    private static void assertCatchUpWithinLimit(int pauseMs, long limitMs) {
+    private void assertCatchUpWithinLimit(int pauseMs, long limitMs) {
         long maxCatchUpMs = 0;
         for (int loadDurationMs = 3_000; loadDurationMs < 3_200; loadDurationMs += 50) {
             for (int pauseDelayMs = 0; pauseDelayMs < 400; pauseDelayMs += 50) {
@@ -61,8 +72,9 @@ class SlowReaderCatchUpTest {
         assertThat(maxCatchUpMs).as("the longest catch-up in ms").isLessThanOrEqualTo(limitMs);
     }
 
-    private static long measureCatchUpMs(int loadDurationMs, int pauseDelayMs, int pauseMs) {
+    private long measureCatchUpMs(int loadDurationMs, int pauseDelayMs, int pauseMs) {
         try (SimulatedFeed feed = new SimulatedFeed(1, 2)) {
+            feed.transport = transport;
             VerifyingSubscriber subscriber = feed.subscribeToAll(0, 10, 100);
             feed.simulation.getNetwork().setMaxReadBytes(MAX_READ_BYTES);
             subscriber.process.setReadCostNsPerByte(SECONDS.toNanos(1) / READ_BYTES_PER_SECOND);

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.client.feed.FeedTransport;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.testsupport.RecordedMetrics;
 import com.wakefield.wex.testsupport.SimulatedLink;
@@ -13,11 +14,19 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** No subscriber keeps an old book that is not marked as stale. */
+@ParameterizedClass
+@EnumSource(FeedTransport.class)
 class StaleMarkTest {
     @AutoClose
     private final SimulatedFeed feed = new SimulatedFeed(1, 2, 2);
+
+    StaleMarkTest(FeedTransport transport) {
+        feed.transport = transport;
+    }
 
     @Test
     void shouldMarkTenLevelsStaleIfTheNewParentHasOnlyAStaleTopOfBook() {
