@@ -9,3 +9,5 @@ One machine cannot answer these, because loopback has no packet limit, no round 
 3. How many subscribers at 100 ms can one 4-core edge relay serve with datagrams, and how many with TCP?
 
 The smallest cluster that answers them runs half the surge: 2 partitions, 4 gateways and 4 load hosts, which is 14 machines. The third needs four more, for the publishers, the relay and two hosts of subscribers.
+
+A second, shorter series asks the same of the retuned flush interval, window and feed pacing, which the first series prompted and only a simulation has checked.
