@@ -516,3 +516,41 @@ A model-labelled review by reading, by someone who had not changed them, found f
 `AdminCommandsIT` expects the new columns, `OverlappingCommandsIT` passes `--void-tail`, and `QuickFixMember` has a session qualifier. Two lose an incidental check.
 `FixText` accepts a RefSeqNum above 31 bits, which the documented limit allows. The FIX `FloodTest` runs 2 s longer, because its harness left the primary paused, so it
 no longer notices reports that are that late.
+
+## Datagrams, the window, moves and market controls
+
+This is a model's review of the changes from fbc91875 to dfacc47e, by a reader who wrote none of them. It found no product regression. It did not run the planted bugs or the system tests.
+
+### Weaker, and restored
+
+| Change | Outcome |
+|---|---|
+| The feed's tests followed the client's default to datagrams, which left TCP with two cases and a third of the simulator's subscribers | Eleven classes now run over both. All pass over TCP, bug 416's limits included, except [bug 455](bugs/455-tcp-subscribers-reconnect-under-loss.md) |
+| `QueueLimitTest`'s upper bounds gained 150 µs | All are back. `shouldAddTheWaitsOfAllStages` measured 4,112 µs against 4,100, because a deadline is early by a probe reply's random delay, as it was before. Its links now have equal delays |
+| A third of the auction seeds run bands instead of halts | 150 seeds instead of 100 |
+| `FlushPolicyTest` lacked `WritePacingTest`'s case of a connection without probes | Added. Such a connection now combines writes under load too (495 writes for 1,000 messages), but distance must not matter |
+
+### Weaker, and required
+
+| Change | The rule that requires it |
+|---|---|
+| Two FIX tests expect ReasonCode 107 instead of busy and unknown order | The fix of [bug 417](bugs/417-fix-busy-after-lost-start-records.md); the changelog has it |
+| `LinkStabilityTest` allows any direct link, and times without a primary | A slow primary hands over |
+| `SlowNetworkTest` blocks all reports; no test draws a reply policy; `never-hedge` became `keep-a-late-source` | `reply_policy` and hedging were removed |
+| Loopback and fast links may combine writes; `CreditControllerTest` is deleted | The flush policy and the window replace the pacers and the credit |
+| Without journals, a symbol is checked only up to a break or a cancel at a band | Histories hold neither the bands nor the previous trade; the journal replay checks both |
+| `benchmarks/failover`'s `ready_ms` no longer waits for the whole day's logs | A replica serves before it has them. **Do not compare this figure with older runs** |
+
+### As strict
+
+- Three gateway tests keep the library from its standby gateway, so that they reach the same resends. `NextDayTest` waits for the third copy before it images that disk.
+- `hasVerifiedHistory` and the simulator's `isReady` keep the earlier meaning of ready. `ReplicaNodeTest`, the ITCH file's tests and the subscription quota follow new formats and limits.
+- The expected failures of bugs 6, 416, 417, 418 and 420 to 424 pass with their earlier limits, or stricter ones. Bug 18 remains over TCP, and bug 415 in two other cases; both are listed as open.
+- `ignore-an-overdue-entry` and `skip-the-directory-sync` name other tests; the earlier ones remain.
+- The surge has d7052dd's traffic, subscriber mix and intended send times, and a refusal still counts as an infinite latency. Its conditions differ in three ways:
+  subscribers use datagrams, the generator warms up for up to 12 s instead of 3, and it sizes its threads for half the earlier utilization, within the same maximum.
+
+### Auction seed 52
+
+It fails `REQUEST_INTEGRITY`, and the checker is wrong. An auction deferred a process's resent cancels, another process took the session over, and the `NOT_OPEN` answers followed its `StreamOpened`.
+The checker expects such late answers only for mass cancels.

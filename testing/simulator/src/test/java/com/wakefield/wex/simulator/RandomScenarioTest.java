@@ -34,7 +34,8 @@ class RandomScenarioTest {
     void shouldKeepEveryInvariantThroughAuctions() {
         Campaign campaign = new Campaign(true, System.err::println);
 
-        campaign.runSeeds(1, SEED_COUNT / 2, Math.min(4, Runtime.getRuntime().availableProcessors()), 1);
+        campaign.runSeeds(
+                1, SEED_COUNT * 3 / 4, Math.min(4, Runtime.getRuntime().availableProcessors()), 1);
 
         assertThat(campaign.getFailuresBySeed())
                 .as("failures by seed; reproduce one with testing/simulator/simulate --auctions --trace --seed SEED")

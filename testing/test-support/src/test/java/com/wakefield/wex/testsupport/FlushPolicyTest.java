@@ -22,6 +22,7 @@ class FlushPolicyTest {
     private final Simulation simulation = new Simulation(1);
     private final SimulatedProcess clientProcess = simulation.startProcess("client");
     private final List<Link> links = new ArrayList<>();
+    private ConnectionOptions options = ConnectionOptions.INTERNAL;
 
     private record Link(SimulatedProcess serverProcess, RecordingHandler client, RecordingHandler server) {}
 
@@ -34,6 +35,15 @@ class FlushPolicyTest {
         assertThat(countWrites(clientProcess, List.of(link.client))).isBetween(125, 185);
         assertThat(countWrites(link.serverProcess, List.of(link.server))).isBetween(125, 185);
         assertAllMessagesArrived();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {NEAR_LATENCY_NS, FAR_LATENCY_NS})
+    void shouldIgnoreTheDistanceUnlessTheOptionsMeasureTheRoundTrip(long latencyNs) {
+        options = ConnectionTest.OPTIONS;
+        Link link = connect("server", latencyNs, 1).get(0);
+
+        assertThat(countWrites(clientProcess, List.of(link.client))).isBetween(450, 550);
     }
 
     @Test
@@ -158,8 +168,8 @@ class FlushPolicyTest {
         for (int port = 1; port <= connectionCount; port++) {
             Link link = new Link(serverProcess, new RecordingHandler(), new RecordingHandler());
             Endpoint endpoint = new Endpoint(serverHost, port);
-            serverProcess.getLoop().listen(endpoint, ConnectionOptions.INTERNAL, link.server);
-            clientProcess.getLoop().connect(endpoint, ConnectionOptions.INTERNAL, CREDENTIALS, link.client);
+            serverProcess.getLoop().listen(endpoint, options, link.server);
+            clientProcess.getLoop().connect(endpoint, options, CREDENTIALS, link.client);
             links.add(link);
         }
         clientProcess.execute(() -> {});
