@@ -39,8 +39,8 @@ The full surge on a quiet host with e44026ca, whose loops all poll: 15 s, unchec
 | 6, of which one was saturated by its sessions | 24.5 | 6.4, 8.8 | 7.9, 5.0 | 1.0-1.3 |
 | 5 | 22 | 1.7, 1.0 | 6.6, 5.1 | 0.9-1.0 |
 
-Each gateway brings a thread of the generator. Five became the default, which was wrong. Once the replicas were faster (319f24c6), five gateways and five sending threads were 98% busy,
-with iterations of 2 to 3 ms at p99 and a p50 of 4.7 to 7.7 ms. The sessions need about 750,000 socket calls a second on each side, which is 5.5 cores without any slack. So the default is 8 again, and the budget of 20 cores is missed.
+Each gateway brings a thread of the generator. Five became the default, which was wrong. Once the replicas were faster, five gateways and five sending threads were 98% busy,
+with iterations of 2 to 3 ms at p99 and a p50 of 4.7 to 7.7 ms. The sessions need about 750,000 socket calls a second on each side, which is 5.5 cores without any slack. So the default is 8 again, and the surge needs more than the 20 cores that were intended.
 
 ## Polling
 

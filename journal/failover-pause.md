@@ -17,7 +17,7 @@
 | A gateway: with `hugetlb=1`; with both | 192; 44 MB | 19; 8 |
 
 The small pages were in the arenas of other threads, mostly the compilers'. With one arena, threads share a lock, but the order path does not call `malloc`.
-A helper process that shuts the sockets down would save the rest. It was not built: it costs a process per node, and does nothing for a machine that fails.
+A child process that shuts the sockets down would save the rest. It was not built: it costs a process per node, and does nothing for a machine that fails.
 
 ## Round trips
 

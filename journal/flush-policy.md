@@ -125,7 +125,7 @@ The recent round trip has the lower weight because on a saturated host it mostly
 
 ## The whole surge, and other traffic
 
-On 32 AMD EPYC cores with 8 gateways, synced, 12 s, unchecked, one run each, before the change above. The C floor had a p50 of 1.6 to 1.8 ms.
+On 32 AMD EPYC cores with 8 gateways, synced, 12 s, unchecked, one run each, before the change above. The [C skeleton](direct-appends.md) had a p50 of 1.6 to 1.8 ms.
 
 | Traffic | Cores: gateways, generator | Slowest gateway's iteration, p50 / p99, ms | p50 at that gateway, at the member | Busy, % |
 |---|---|---|---|---|
