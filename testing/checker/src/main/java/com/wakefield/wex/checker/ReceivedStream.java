@@ -106,7 +106,15 @@ final class ReceivedStream {
 
         boolean followsRequestOf(ReportDecoder answer) {
             return answer.reportSequence() <= lastReportSequence
-                    || (answer.reportType() == ReportType.MASS_CANCELED && answer.orderId() <= highestOrderId);
+                    || (answer.reportType() == ReportType.MASS_CANCELED && answer.orderId() <= highestOrderId)
+                    || mayAnswerDeferredCancel(answer);
+        }
+
+        /** An auction defers cancels, so the answer to one that preceded the login can follow it. */
+        private boolean mayAnswerDeferredCancel(ReportDecoder answer) {
+            ReportType type = answer.reportType();
+            return (type == ReportType.CANCELED || type == ReportType.NOT_OPEN)
+                    && answer.firstOrderId() <= highestOrderId;
         }
     }
 }
