@@ -5,6 +5,7 @@ import com.wakefield.wex.cli.output.Timestamps;
 import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.partition.stored.StoredPartition;
+import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
@@ -16,6 +17,7 @@ import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.transport.Disk;
 import java.io.PrintWriter;
 import java.util.Objects;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** The entries of a journal that a recovery keeps or voids as the operator decides. */
 final class JournalTail {
@@ -38,7 +40,8 @@ final class JournalTail {
                 LogRecord entry = Objects.requireNonNull(reader.readEntry(), "the journal has changed");
                 tail.hasInputs |= entry.getPosition() >= startPosition
                         && entry.getPayloadLength() > 0
-                        && History.find(entry).isEmpty();
+                        && History.find(entry).isEmpty()
+                        && !isRepeatedOpen(entry);
                 engine.onEntry(entry, (timestampNs, input) -> {});
             }
         }
@@ -55,6 +58,14 @@ final class JournalTail {
         if (fillCount > 0) {
             fills.print(output);
         }
+    }
+
+    /** Each primary of a cluster's first day journals this while the market is open. An operator's is audited. */
+    private static boolean isRepeatedOpen(LogRecord entry) {
+        return ControlInputs.encodeMarketHours(true)
+                        .compareTo(
+                                new UnsafeBuffer(entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength()))
+                == 0;
     }
 
     private void onReport(ReportDecoder report) {

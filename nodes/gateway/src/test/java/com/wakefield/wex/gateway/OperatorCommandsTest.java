@@ -75,6 +75,19 @@ class OperatorCommandsTest {
     }
 
     @Test
+    void shouldStayInTheFirstDaysPreOpenThroughAFailover() {
+        executeCommand(1, 0, MarketCommand.forMarket(MarketCommand.Action.PRE_OPEN));
+        member.enter(1, ACME, Side.BUY, 100);
+        member.enter(2, ACME, Side.SELL, 100);
+        exchange.waitForAnswers(member);
+
+        replacePrimary();
+        exchange.runForMs(500);
+
+        assertThat(member.getReportTypes()).containsExactly(ReportType.ACCEPTED, ReportType.ACCEPTED);
+    }
+
+    @Test
     void shouldIgnoreALateRetryOfACommand() {
         callPrimary(MarketOperations.EXECUTE, HALT_ACME);
         callPrimary(MarketOperations.EXECUTE, RESUME_ACME);

@@ -152,7 +152,8 @@ final class CommandService {
      */
     void journalStartOfDay() {
         MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
-        boolean opensMarket = startOfDayCommands.isEmpty() && engine.getMarketStatus() != MarketStatus.CLOSED;
+        boolean opensMarket =
+                startOfDayCommands.isEmpty() && engine.getMarketStatus() != MarketStatus.CLOSED && !engine.isPreOpen();
         boolean lacksCommands = !startOfDayCommands.isEmpty() && !engine.hasCommand(ReservedCommandIds.START_OF_DAY);
         MarketCommand close = MarketCommand.forMarket(MarketCommand.Action.CLOSE);
         if (lacksCommands && startOfDayCommands.contains(close)) {
