@@ -35,7 +35,7 @@ Within each, the redesign is **no better than the last release** by these few ru
 - The primaries are not the limit: replication took 2 to 3.5 ms at p50, and their loops' iterations under 2 ms at p99.
 - Orders waited for the window, for 4 to 27 ms at p50 of those held, at gateways whose loops were mostly idle. The worst gateway's load host had up to 65% busy replies, and the best one's 1.5%.
   The window's behavior on a path whose delay varies from 4 to 30 ms is the next thing to examine.
-- No primary handed over. A slow gateway sent its sessions away in 2 of 12 runs, once before the load had begun. In most runs of the second series it kept them, having no spare to send them to.
+- No primary handed over. A slow gateway sent its sessions away in at least two runs, once before the load had begun. In others it kept them, perhaps because no gateway had room.
 
 ## One edge relay
 
