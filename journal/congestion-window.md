@@ -47,7 +47,7 @@ Real runs are single and unchecked. Those of half the surge shared their host an
 | No window | 31.0 | 34.6 |
 
 Counters by cause showed that this was a true overload of the primary, at under half of its matcher's capacity. A busy primary appends one entry of 3 KiB per iteration, and applied one slice of 4 KiB, which is one entry.
-So its backlog never drained. It now applies two. In the simulator, that takes the refusals after one pause from 896 to 0. Three slices would drain faster, but acknowledge the start of an overload 5.6 ms late.
+So its backlog never drained. The next version applied two ([since replaced](primary-backlog.md)). In the simulator, that takes the refusals after one pause from 896 to 0. Three slices would drain faster, but acknowledge the start of an overload 5.6 ms late.
 The comparison of the two thresholds has to be repeated with that change.
 
 ## Wrong guesses

@@ -16,7 +16,7 @@ The loop matched up to 32 KiB, or 1,700 orders, between two polls. It now matche
 brought acknowledgements behind a matcher at twice its capacity within the queue limit ([bug 415](bugs/415-late-acknowledgements-in-an-overload.md)).
 
 **One slice per iteration was too little for a primary.** With eight gateways and slow system calls, its iterations took 260 µs, and each appended as much as a slice. A backlog then never drained, and the full surge
-refused 10 to 30% of its orders. Half the surge, with four gateways, hid that. Since 73fc4d32, a primary matches two slices. The full-surge figures of this entry and of [direct appends](direct-appends.md) precede that.
+refused 10 to 30% of its orders. Half the surge, with four gateways, hid that. Since 73fc4d32, a primary matched two slices, and now [a part of its backlog](primary-backlog.md). The full-surge figures of this entry and of [direct appends](direct-appends.md) precede that.
 
 One partition at 1.5 million messages/s, unchecked, one run each. Neither host could carry that rate cleanly, and the primary still had one slice, which overstates the difference.
 

@@ -251,4 +251,8 @@ test=replication.RecoveryFromSnapshotTest#shouldNotCountTheSnapshotOfAReplicaTha
 # The primary's share of matching
 test=gateway.OverloadDelayTest#shouldDrainTheBacklogOfAPrimaryThatAppendsAnEntryInEachIteration \
   define_mutation apply-one-slice-at-the-primary ReplicaProtocol \
-  'PRIMARY_SLICE_COUNT = 2' 'PRIMARY_SLICE_COUNT = 1'
+  'applier.getPosition() < endPosition' 'false'
+test=gateway.OverloadDelayTest#shouldMatchMorePerIterationWhenThePrimarysBacklogIsLarger \
+  define_mutation apply-two-slices-at-the-primary ReplicaProtocol \
+  'workCount += applySavedEntries();' \
+  'workCount += storage.applyUpTo(state.getSavedPosition()) + storage.applyUpTo(state.getSavedPosition());'

@@ -31,8 +31,14 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** The side of a {@link Replica} that faces its peers: polls the parts of the protocol and routes messages to them. */
 final class ReplicaProtocol implements PeerSet.Handler {
-    /** A busy primary appends a slice or more per iteration. If it applied only one, a backlog would never drain. */
-    private static final int PRIMARY_SLICE_COUNT = 2;
+    /** More than a full entry. A busy primary appends that much per iteration, and must also drain its backlog. */
+    private static final int MIN_PRIMARY_APPLY_LENGTH = 8 * 1024;
+
+    /** About 2,300 orders, for which replication and the gateways' inputs wait. */
+    private static final int MAX_PRIMARY_APPLY_LENGTH = 32 * 1024;
+
+    /** With a larger part of the backlog per iteration, gateways would learn too late that an overload has begun. */
+    private static final int BACKLOG_DIVISOR = 4;
 
     private final EventLoop loop;
     private final Disk disk;
@@ -190,11 +196,26 @@ final class ReplicaProtocol implements PeerSet.Handler {
         storage.recordSavedPosition(nowNs, state.getEpoch(), state.getSavedPosition());
         state.recordExternalEpoch(storage.getExternalSavedEnd().getSyncedEpoch());
         storage.poll(nowNs);
-        for (int remaining = state.isPrimary() ? PRIMARY_SLICE_COUNT : 1; remaining > 0; remaining--) {
-            workCount += storage.applyUpTo(state.getSavedPosition());
-        }
+        workCount += applySavedEntries();
         logMaintainer.poll(nowNs);
         return workCount;
+    }
+
+    /** A backup applies one slice. A primary's iterations cost more, so it applies slices up to a length. */
+    private int applySavedEntries() {
+        Applier<?> applier = storage.getApplier();
+        long position = applier.getPosition();
+        long endPosition = position + (state.isPrimary() ? computeApplyLength(state.getSavedPosition() - position) : 0);
+        int workCount = 0;
+        do {
+            position = applier.getPosition();
+            workCount += storage.applyUpTo(state.getSavedPosition());
+        } while (applier.getPosition() > position && applier.getPosition() < endPosition);
+        return workCount;
+    }
+
+    private static long computeApplyLength(long backlogLength) {
+        return Math.max(MIN_PRIMARY_APPLY_LENGTH, Math.min(MAX_PRIMARY_APPLY_LENGTH, backlogLength / BACKLOG_DIVISOR));
     }
 
     @Override

@@ -94,6 +94,15 @@ class OverloadDelayTest {
     /** The rest of each iteration takes as long as matching an entry, as with many gateways and slow system calls. */
     @Test
     void shouldDrainTheBacklogOfAPrimaryThatAppendsAnEntryInEachIteration() {
+        checkBacklogDrains(8);
+    }
+
+    @Test
+    void shouldMatchMorePerIterationWhenThePrimarysBacklogIsLarger() {
+        checkBacklogDrains(12);
+    }
+
+    private void checkBacklogDrains(int backupPauseMs) {
         SimulatedProcess primary = exchange.getProcess(exchange.getPrimary(0));
         primary.enableWriteDelay();
         primary.getLoop().addAgent(nowNs -> {
@@ -103,7 +112,7 @@ class OverloadDelayTest {
         EventLoop loop = exchange.getSimulation().startProcess("test").getLoop();
         List<NodeConfig> backups = exchange.getBackups(0);
         loop.createTimer(() -> exchange.pauseNodes(backups)).schedule(MILLISECONDS.toNanos(20));
-        loop.createTimer(() -> exchange.resumePartition(0)).schedule(MILLISECONDS.toNanos(28));
+        loop.createTimer(() -> exchange.resumePartition(0)).schedule(MILLISECONDS.toNanos(20 + backupPauseMs));
 
         List<Answer> answers = sendOrders(0.75, 100);
 
