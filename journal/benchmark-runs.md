@@ -326,3 +326,49 @@ about old books without a stale mark, which the second release does not check ([
 On C to E, no request was unanswered and no cancel was refused. The third release has not run beside the first release on a quiet host.
 
 On a contended host, the second and third releases refuse more orders than the first, even at a tenth of the peak rate: their 5 ms limit covers an order's whole wait, so the host's scheduling delay becomes `BUSY`.
+
+## The redesigned order path
+
+Surges of 12 to 20 s on 32 cores (AMD EPYC), in the order of the changes. Each row had its own host, so only the floor relates them. Only the first and last rows were checked.
+
+| Commit | State | Gateways | Busy, % | p50, ms | Cores | Steal, cores | Floor's p50, ms |
+|---|---|---|---|---|---|---|---|
+| fbc91875 | Before the redesign | 8 | 42, 16, 18 | 37, 9.3, 7.4 | 26-28 | 4.3, 1.8, 1.2 | 1.6-3.6 |
+| e44026ca | The new warm-up | 8 | 5.9, 2.5 | 7.3, 5.8 | 28 | 0.4, 0.1 | 1.5-1.7 |
+| | | 6 | 6.4, 8.8 | 7.9, 5.0 | 25 | 0.5, 0 | 1.3-1.8 |
+| | | 5 | 1.7, 1.0 | 6.6, 5.1 | 22 | 0 | 1.4-1.6 |
+| ddaf9d58, with switches | Flush policy, direct I/O, acknowledgements to both peers, one slice | 5 | 13, 3.1 | 7.7, 4.7 | 22 | 0.5, 0 | 1.5-1.6 |
+| bd06a629, with switches | One window, two slices | 8 | 2.1, 3.8 | 3.7, 4.1 | 27-28 | 0.1, 0.3 | 1.6 |
+| | Eight slices, and four on backups | 8 | 0.27, 0.25 | 5.0, 3.8 | 26 | 0.3, 0.1 | 1.5-1.6 |
+| 924c4070 | A quarter of the backlog | 8 | 2.1, 5.0, 0.98 | 5.0, 6.6, 4.5 | 26 | 0.7, 1.6, 0.5 | 1.5-1.7 |
+
+d7052dd refused 37, 15 and 6.7% beside the first row, and 22, 7.2 and 4.6% beside the last. In the first series, the first run of each failed `FEED_CATCH_UP`, and d7052dd's second `QUEUE_LIMIT`.
+
+With five gateways, the edge's threads were 98% busy and the slowest gateway's iteration took 2 to 3 ms at p99. An order waits for four such iterations, so fewer gateways save cores but cannot reach the floor's latency.
+
+### Figures that the manual had before
+
+A cell lists its runs in order. "Withheld" is the CPU time that the hypervisor withheld during a run.
+
+| Release | Host | p50, ms | p99, ms | Busy, % | Withheld, s | Check |
+|---|---|---|---|---|---|---|
+| Third, synced, 20 s | E | 4.9, 8.0, 4.1 | 14.1, infinite, 12.7 | 0.79, 27, 0.78 | 14, 106, 12 | [Inconclusive](bugs/124-late-books-in-a-surge.md) about stale marks |
+| Second, synced, 20 s | E | 6.1, 4.0, 6.9 | infinite, 10.2, infinite | 4.71, 0.13, 1.63 | 32, 11, 44 | Clean |
+| Second, synced | A | 3.7 | 7.2 | 0.013 | 5 | None |
+| Second, unsynced | A | | 3.4, 2.5 | 0.009, 0 | 6, 0.3 | None |
+| First, unsynced | B | 0.65, 1.34, 0.77 | 1.74, 4.11, 1.93 | under 0.01 | 1, 12, 2 | Clean |
+
+The synced default is slower, because each acknowledgement waits for two replicas to sync, and here all six share one disk. Where 367 s or more were withheld, the second release
+refused 38 to 76% of the requests, and the first 22 to 60%. The [journal](benchmark-runs.md#the-surge-on-five-hosts) has those runs.
+
+`benchmarks/failover FAULT 1500000 10`, one run each, all checked clean. The gap is the longest time in which a partition acknowledged nothing.
+
+| `FAULT` | Gap, ms | Busy replies |
+|---|---|---|
+| `kill-primary` | 70 | 31,788 |
+| `freeze-primary` | 54 | 23,095 |
+| `stop-primary`, a planned handover | 6.9 | 4,118 |
+| `kill-backup` | 6.3 | 847 |
+
+With `LOAD_OPTIONS='--resting-orders 2000000' benchmarks/failover wipe-backup 1500000 36`, the wiped replica counted as a copy after 14.6 s, at a p99 of 3.8 ms.
+
