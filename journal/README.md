@@ -38,6 +38,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [flush-policy](flush-policy.md) | Batching writes by load on every network, sleeping under load, and why there is no native transport |
 | [message-versions](message-versions.md) | Optional fields without a longer frame header |
 | [stale-orders-in-the-library](stale-orders-in-the-library.md) | Orders that wait for a login, and mass cancels that do not know the mark |
+| [order-tracker](order-tracker.md) | Open orders and positions in the client library, through restarts and void fills |
 | [logins-and-resends](logins-and-resends.md) | Fencing resends and confirming logins per partition, so that gateways store nothing |
 | [event-loop-isolation](event-loop-isolation.md) | Exceptions, name lookups, descriptors, log floods and short timers |
 | [bad-peers](bad-peers.md) | Limits per connection, fuzzing and login storms |
