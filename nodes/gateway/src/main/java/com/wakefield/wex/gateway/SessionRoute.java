@@ -18,6 +18,7 @@ import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.StageLatencies.Stage;
 import com.wakefield.wex.transport.timing.OrderLimits;
+import com.wakefield.wex.transport.timing.RefusalCause;
 import java.util.function.Predicate;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -46,7 +47,7 @@ final class SessionRoute {
     private final AttributeDecoder attributes = new AttributeDecoder();
     private final InputPredicate overduePredicate = this::isHeldTooLong;
     private final InputConsumer forwardingHandler = this::forwardPendingInput;
-    private final InputConsumer expiryHandler = (input, arrivalNs) -> refuseAsBusy(input);
+    private final InputConsumer expiryHandler = this::refusePendingOrder;
     private final OrderInputEncoder massCancelEncoder = new OrderInputEncoder();
     private final UnsafeBuffer massCancelInput = Frame.allocate(massCancelEncoder);
     private boolean confirmed;
@@ -111,7 +112,8 @@ final class SessionRoute {
         if (isOverdue(input, arrivalNs, OrderLimits.MAX_QUEUED_NS)
                 && !Requests.isCancel(input.request().action())
                 && isUnusedId(input.request(), Booleans.decode(input.knownDuplicate()))) {
-            refuseAsBusy(input);
+            boolean isUpstream = 2 * MICROSECONDS.toNanos(input.queuedUs()) > OrderLimits.MAX_QUEUED_NS;
+            refuseAsBusy(input, isUpstream ? RefusalCause.UPSTREAM : RefusalCause.SOCKET);
         } else if (confirmed && !waiting && forwarder.hasCredit(session, 0)) {
             forward(input, arrivalNs);
         } else {
@@ -223,8 +225,12 @@ final class SessionRoute {
         }
     }
 
-    private void refuseAsBusy(OrderInputDecoder input) {
-        limits.recordRefusal(input.deadlineNs());
+    private void refusePendingOrder(OrderInputDecoder input, long arrivalNs) {
+        refuseAsBusy(input, confirmed && forwarder.isPrimaryAccepting() ? RefusalCause.WINDOW : RefusalCause.STALL);
+    }
+
+    private void refuseAsBusy(OrderInputDecoder input, RefusalCause cause) {
+        limits.recordRefusal(cause, input.deadlineNs());
         refuseOrder(input, ReportType.BUSY, Reason.NONE);
     }
 }

@@ -39,6 +39,8 @@ class MetricsTest {
                 .containsEntry("inputs partition 0", 2.0)
                 .containsEntry("inputs partition 1", 1.0)
                 .containsEntry("busy_replies partition 0", 1.0)
+                .containsEntry("refused_orders cause stall", 1.0)
+                .containsEntry("refused_orders cause window", 0.0)
                 .containsEntry("busy_replies partition 1", 0.0);
     }
 

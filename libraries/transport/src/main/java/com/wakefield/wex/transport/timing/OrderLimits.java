@@ -6,6 +6,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import org.agrona.collections.MutableLong;
 
 /**
  * The two limits of an enter or replace, on one node's clock. Its waits on all nodes' {@link RunningClock}s may sum to
@@ -20,7 +24,7 @@ public final class OrderLimits {
     private final EventLoop loop;
     private final RunningClock runningClock;
     private final long maxDelayNs;
-    private long missedDeadlineCount;
+    private final Map<RefusalCause, MutableLong> refusalCounts = new EnumMap<>(RefusalCause.class);
 
     public OrderLimits(EventLoop loop, int transitAllowanceMs) {
         this.loop = loop;
@@ -46,15 +50,31 @@ public final class OrderLimits {
         return Math.max(waitNs, MAX_QUEUED_NS - (deadlineNs - loop.getNowNs()));
     }
 
-    /** Call this for each order that this node refuses because of either limit. */
-    public void recordRefusal(long deadlineNs) {
-        missedDeadlineCount += loop.getNowNs() > deadlineNs ? 1 : 0;
+    /**
+     * Call this for each order that this node refuses because of either limit. Past {@code deadlineNs}, {@code cause}
+     * is ignored.
+     */
+    public void recordRefusal(RefusalCause cause, long deadlineNs) {
+        getRefusalCount(loop.getNowNs() > deadlineNs ? RefusalCause.DEADLINE : cause)
+                .increment();
     }
 
     public void collectMetrics(MetricSink sink) {
         sink.addCounter(
                 "missed_deadlines",
                 "The orders that this node refused after 5 ms plus transit_allowance_ms.",
-                missedDeadlineCount);
+                getRefusalCount(RefusalCause.DEADLINE).get());
+        for (RefusalCause cause : RefusalCause.values()) {
+            sink.addCounter(
+                    "refused_orders",
+                    "The orders that this node refused because of the queue limit or the deadline.",
+                    getRefusalCount(cause).get(),
+                    "cause",
+                    cause.name().toLowerCase(Locale.ROOT));
+        }
+    }
+
+    private MutableLong getRefusalCount(RefusalCause cause) {
+        return refusalCounts.computeIfAbsent(cause, key -> new MutableLong());
     }
 }

@@ -9,6 +9,7 @@ import com.wakefield.wex.transport.QueueDelayController;
 import com.wakefield.wex.transport.RoundTripEstimator;
 import com.wakefield.wex.transport.StageLatencies.Stage;
 import com.wakefield.wex.transport.timing.OrderLimits;
+import com.wakefield.wex.transport.timing.RefusalCause;
 import org.agrona.collections.LongArrayQueue;
 
 /**
@@ -89,7 +90,7 @@ final class AdmissionControl {
                 || limits.computeQueuedNs(limits.measureWaitNs(0, waitStartNs), deadlineNs)
                         > journalDelay.getMaxQueuedNs(batchIndex >= FAIR_BATCH_SIZE);
         if (isRefused) {
-            limits.recordRefusal(deadlineNs);
+            limits.recordRefusal(RefusalCause.JOURNAL, deadlineNs);
         }
         return isRefused;
     }
@@ -128,7 +129,7 @@ final class AdmissionControl {
     long admitSavedOrder(long waitNs) {
         long queuedNs = limits.computeQueuedNs(waitNs, savedDeadlineNs);
         if (queuedNs > OrderLimits.MAX_QUEUED_NS) {
-            limits.recordRefusal(savedDeadlineNs);
+            limits.recordRefusal(RefusalCause.JOURNAL, savedDeadlineNs);
             lastExpiryNs = loop.getNowNs();
             journalDelay.onOrderExpired();
         }

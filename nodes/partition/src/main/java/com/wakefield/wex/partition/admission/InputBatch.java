@@ -9,6 +9,7 @@ import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.transport.timing.OrderLimits;
+import com.wakefield.wex.transport.timing.RefusalCause;
 import org.agrona.ExpandableDirectByteBuffer;
 
 /**
@@ -78,12 +79,24 @@ public final class InputBatch {
         boolean isExpired = (queuedNs > OrderLimits.MAX_QUEUED_NS || isStalled)
                 && !Requests.isCancel(orderDecoder.request().action());
         if (isExpired) {
-            limits.recordRefusal(deadlineNs);
+            limits.recordRefusal(findCause(waitStartNs, backlogDelayNs), deadlineNs);
         }
         orderEncoder
                 .wrap(buffer, offset)
                 .queuedUs(Requests.toQueuedUs(queuedNs))
                 .expired(Booleans.encode(isExpired))
                 .deadlineNs(OrderLimits.NO_DEADLINE);
+    }
+
+    private RefusalCause findCause(long waitStartNs, long backlogDelayNs) {
+        long upstreamNs = MICROSECONDS.toNanos(orderDecoder.queuedUs());
+        long socketNs = limits.measureWaitNs(0, waitStartNs);
+        if (upstreamNs + socketNs + backlogDelayNs <= OrderLimits.MAX_QUEUED_NS) {
+            return RefusalCause.STALL;
+        }
+        if (backlogDelayNs >= Math.max(upstreamNs, socketNs)) {
+            return RefusalCause.MATCHER;
+        }
+        return socketNs >= upstreamNs ? RefusalCause.SOCKET : RefusalCause.UPSTREAM;
     }
 }
