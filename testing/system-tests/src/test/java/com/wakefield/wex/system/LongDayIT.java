@@ -17,12 +17,13 @@ import org.junit.jupiter.api.Test;
 /** A day with many snapshots, report blocks and trade blocks. */
 class LongDayIT extends SystemTestBase {
     private static final String RECOVER = "admin recover-partition --dir D --partition 0";
+    private static final int MIN_TRADE_COUNT = 500;
 
     @Test
     void shouldRecoverExportAndPrintReportsWithoutReplayingTheDay() throws IOException {
         createCluster("--partitions 1 --publishers 1 --sessions 2 --set snapshot_interval_bytes=100000");
         int tradingDay = loadClusterConfig().tradingDay();
-        runWex("load --dir D --output O --profile steady --rate 10000 --seconds 4 --subscribers 0 --no-warm-up");
+        runLoadUntilTradeCountExceeds(MIN_TRADE_COUNT);
         runWex("cluster stop --dir D");
         String proposal = runWex(RECOVER);
 
@@ -43,7 +44,7 @@ class LongDayIT extends SystemTestBase {
                 .sorted((first, second) -> Long.compare(Long.parseLong(first), Long.parseLong(second)))
                 .toList();
         assertThat(rows.stream().skip(1).map(row -> row.split(",")[1]).toList())
-                .hasSizeGreaterThan(500)
+                .hasSizeGreaterThan(MIN_TRADE_COUNT)
                 .isEqualTo(expectedMatchIds);
 
         assertExportFromAnotherReplica(tradingDay, rows);
@@ -53,6 +54,18 @@ class LongDayIT extends SystemTestBase {
         assertThat(runWex(pastDayCommand)).isEqualTo(firstReports);
         deleteOutputLogs(workingDirectory.resolve("D/data/" + tradingDay));
         assertThat(runWex(pastDayCommand)).isEqualTo(firstReports);
+    }
+
+    /** On a crowded host, most orders of one run can get BUSY. */
+    private void runLoadUntilTradeCountExceeds(int tradeCount) throws IOException {
+        int fillCount = 0;
+        for (int run = 1; fillCount <= 2 * tradeCount; run++) {
+            assertThat(run).as("load runs for %d trades", tradeCount).isLessThanOrEqualTo(20);
+            runWex("load --dir D --output O" + run + " --profile steady --rate 10000 --seconds 4 --no-warm-up");
+            fillCount += parseJson(Files.readString(workingDirectory.resolve("O" + run + "/summary.json")))
+                    .get("fills")
+                    .asInt();
+        }
     }
 
     private void assertExportFromAnotherReplica(int tradingDay, List<String> expectedRows) throws IOException {
