@@ -109,6 +109,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [separate-machines](separate-machines.md) | Silent machines and power loss |
 | [large-clusters](large-clusters.md) | What broke with many partitions, gateways and relay tiers |
 | [small-machines](small-machines.md) | The flush policy, the window, moves and datagram feeds on 4-core virtual machines |
+| [full-scale](full-scale.md) | The rate decision with 250,000 subscribers, and where its time goes |
 | [benchmark-runs](benchmark-runs.md) | Every run on the benchmark machine, the bad ones included |
 | [module-layout](module-layout.md) | Grouping the modules, and keeping the test tools off the nodes |
 | [ci](ci.md) | The duration of CI, and its failures by chance |
