@@ -51,13 +51,8 @@
     <field name="stale" id="3" type="BooleanType" description="The symbol's upstream is lost."/>
   </sbe:message>
 
-  <sbe:message name="PackedBook" id="129" sinceVersion="4"
-    description="Replaces BookUpdate in book format 4. The payload is an image; see PackedBookCodec.java.">
-    <field name="symbol" id="1" type="int64"/>
-    <field name="timestampNs" id="2" type="int64" description="Of the last event."/>
-    <field name="changeSpanNs" id="3" type="uint32"
-      description="No event of this update precedes the last by more than this; 2^32 - 1 if unknown."/>
-  </sbe:message>
+  <sbe:message name="PackedBooks" id="129" sinceVersion="4"
+    description="Replaces BookUpdate in book format 4. The payload is a list of books; see PackedBookList.java."/>
 
   <sbe:message name="FeedPing" id="106" description="From either end. The other answers with FeedPong.">
     <field name="position" id="1" type="int64"/>

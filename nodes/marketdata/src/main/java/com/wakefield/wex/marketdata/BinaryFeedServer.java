@@ -269,7 +269,7 @@ final class BinaryFeedServer implements Acceptor {
 
         @Override
         public void sendBook(DirectBuffer encodedBook, long changedSinceNs) {
-            frames.appendUpdate(encodedBook, changedSinceNs);
+            frames.appendUpdate(requireNonNull(session).getEncodings(), encodedBook, changedSinceNs);
         }
 
         @Override

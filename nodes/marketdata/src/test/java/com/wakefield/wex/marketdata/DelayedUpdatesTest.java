@@ -8,6 +8,7 @@ import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Endpoint;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -107,18 +108,20 @@ class DelayedUpdatesTest {
     @Test
     void shouldNotReconnectBecauseOfPacketLossAlone() {
         feed.transport = FeedTransport.AUTO;
-        assertStaysDespitePacketLoss();
+        assertStaysDespitePacketLoss(1);
     }
 
     @Test
     @ExpectedFailure(bug = 455, message = "the relays used")
     void shouldNotReconnectOverTcpBecauseOfPacketLossAlone() {
         feed.transport = FeedTransport.TCP;
-        assertStaysDespitePacketLoss();
+        assertStaysDespitePacketLoss(10);
     }
 
-    private void assertStaysDespitePacketLoss() {
-        subscriber = feed.subscribeToAll(0, 1, 100);
+    private void assertStaysDespitePacketLoss(int subscriberCount) {
+        List<VerifyingSubscriber> subscribers = Stream.generate(() -> feed.subscribeToAll(0, 1, 100))
+                .limit(subscriberCount)
+                .toList();
         Stream.of("relay-1-0", "relay-1-1")
                 .forEach(relay -> feed.simulation
                         .getNetwork()
@@ -128,10 +131,9 @@ class DelayedUpdatesTest {
 
         for (int elapsedMs = 0; elapsedMs < 100_000; elapsedMs += 100) {
             feed.tradeFor(100);
-            servers.add(subscriber.client.findServer());
+            subscribers.forEach(each -> servers.add(each.client.findServer()));
+            assertThat(servers).as("the relays used").hasSize(1);
         }
-
-        assertThat(servers).as("the relays used").hasSize(1);
     }
 
     private void subscribeAndResumeTwice() {

@@ -5,7 +5,7 @@ import static com.wakefield.wex.testsupport.Frames.encode;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.wakefield.wex.client.feed.Book;
-import com.wakefield.wex.client.feed.PackedBookCodec;
+import com.wakefield.wex.client.feed.PackedBookList;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Symbols;
@@ -38,7 +38,7 @@ import com.wakefield.wex.protocol.codec.OpenFeedEncoder;
 import com.wakefield.wex.protocol.codec.OpenLinkEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderRequestEncoder;
-import com.wakefield.wex.protocol.codec.PackedBookEncoder;
+import com.wakefield.wex.protocol.codec.PackedBooksEncoder;
 import com.wakefield.wex.protocol.codec.PeerStatusEncoder;
 import com.wakefield.wex.protocol.codec.RegisterSessionEncoder;
 import com.wakefield.wex.protocol.codec.RepairRequestEncoder;
@@ -164,15 +164,14 @@ final class SampleMessages {
         Book book = new Book(SYMBOL);
         book.setLastEvent(1, 1);
         book.getBids().addLevel(RequestGenerator.MID_PRICE, 100, 1);
-        DirectBuffer image = new PackedBookCodec().encodeImage(book);
+        PackedBookList books = new PackedBookList();
+        books.appendEntry(books.encodeEntry(SYMBOL, book), 0);
+        DirectBuffer payload = books.takePayload();
         return List.of(
                 encode(
                         new FeedStatusEncoder(),
                         status -> status.tradingDay(TRADING_DAY).ready(BooleanType.TRUE)),
-                encode(
-                        new PackedBookEncoder(),
-                        update -> update.symbol(SYMBOL).timestampNs(1),
-                        Arrays.copyOf(image.byteArray(), image.capacity())),
+                encode(new PackedBooksEncoder(), update -> {}, Arrays.copyOf(payload.byteArray(), payload.capacity())),
                 encode(new FeedPingEncoder(), ping -> ping.position(1)),
                 encode(new UpdateTimeEncoder(), time -> time.timeNs(1)),
                 encode(new BookConfirmationEncoder(), confirmation -> confirmation.timeNs(1)),

@@ -10,7 +10,7 @@ import com.wakefield.wex.protocol.codec.DatagramOfferDecoder;
 import com.wakefield.wex.protocol.codec.DatagramsStartedDecoder;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.OpenFeedEncoder;
-import com.wakefield.wex.protocol.codec.PackedBookDecoder;
+import com.wakefield.wex.protocol.codec.PackedBooksDecoder;
 import com.wakefield.wex.protocol.codec.SubscribeBookEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
 import com.wakefield.wex.protocol.codec.SubscribeRejectedDecoder;
@@ -39,8 +39,8 @@ public final class FeedClient implements AutoCloseable {
     /** Bounds the scans of a client whose books expire one after another. */
     private static final long MIN_EXPIRY_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(20);
 
-    /** The codec's scratch memory is shared, so that it stays in the CPU cache when a thread has many clients. */
-    private static final ThreadLocal<PackedBookCodec> CODEC = ThreadLocal.withInitial(PackedBookCodec::new);
+    /** The list's scratch memory is shared, so that it stays in the CPU cache when a thread has many clients. */
+    private static final ThreadLocal<PackedBookList> BOOK_LIST = ThreadLocal.withInitial(PackedBookList::new);
 
     private final EventLoop loop;
     private final FeedOptions options;
@@ -50,7 +50,7 @@ public final class FeedClient implements AutoCloseable {
     private final RetransmissionAllowance retransmissionAllowance;
     private final FeedConnector connector;
     private final Long2ObjectHashMap<Subscription> subscriptions = new Long2ObjectHashMap<>();
-    private final PackedBookDecoder updateDecoder = new PackedBookDecoder();
+    private final PackedBooksDecoder booksDecoder = new PackedBooksDecoder();
     private final UpdateTimeDecoder updateTimeDecoder = new UpdateTimeDecoder();
     private final BookConfirmationDecoder confirmationDecoder = new BookConfirmationDecoder();
     private final Timer expiryTimer;
@@ -245,28 +245,31 @@ public final class FeedClient implements AutoCloseable {
         }
     }
 
-    private void onUpdate(Frame frame) {
-        PackedBookDecoder update = frame.decode(updateDecoder);
-        Subscription subscription = subscriptions.get(update.symbol());
+    private void onBooks(Connection connection, Frame frame) {
+        PackedBookList books = BOOK_LIST.get();
+        frame.decode(booksDecoder);
+        books.loadPayload(
+                frame.getBuffer(), frame.getPayloadOffset(booksDecoder), frame.getPayloadLength(booksDecoder));
+        // The listener may close this client.
+        while (!connection.isClosed() && books.tryReadHeader()) {
+            onUpdate(books);
+        }
+    }
+
+    private void onUpdate(PackedBookList update) {
+        Subscription subscription = subscriptions.get(update.getSymbol());
         if (subscription == null) {
             if (!subscribedToAll) {
                 return;
             }
-            subscription = findOrAddSubscription(update.symbol());
+            subscription = findOrAddSubscription(update.getSymbol());
         }
         Book book = subscription.book;
         reportIfExpired(subscription);
-        long timestampNs = update.timestampNs();
-        long sentChangedSinceNs = PackedBookCodec.decodeChangedSinceNs(timestampNs, update.changeSpanNs());
+        long sentChangedSinceNs = update.getChangedSinceNs();
         long changedSinceNs =
                 sentChangedSinceNs != 0 && !hasUnrepairedLoss ? sentChangedSinceNs : book.getTimestampNs();
-        if (CODEC.get()
-                .applyUpdate(
-                        frame.getBuffer(),
-                        frame.getPayloadOffset(update),
-                        frame.getPayloadLength(update),
-                        timestampNs,
-                        book)) {
+        if (update.tryApplyImage(book)) {
             subscription.hasImage = true;
             subscription.isMarkedForSilence = false;
             book.onUpdate(freshness);
@@ -527,7 +530,7 @@ public final class FeedClient implements AutoCloseable {
         @Override
         public void onFrame(Connection connection, Frame frame) {
             switch (frame.getType()) {
-                case PackedBookDecoder.TEMPLATE_ID -> onUpdate(frame);
+                case PackedBooksDecoder.TEMPLATE_ID -> onBooks(connection, frame);
                 case UpdateTimeDecoder.TEMPLATE_ID ->
                     onUpdateTime(connection, frame.decode(updateTimeDecoder).timeNs());
                 case BookConfirmationDecoder.TEMPLATE_ID ->

@@ -3,17 +3,15 @@ package com.wakefield.wex.client.feed;
 import static com.wakefield.wex.client.feed.BookCodec.ASK_DIRECTION;
 import static com.wakefield.wex.client.feed.BookCodec.BID_DIRECTION;
 
-import com.wakefield.wex.protocol.codec.PackedBookEncoder;
 import org.agrona.DirectBuffer;
 
 /**
- * Encodes the payload of a {@code PackedBook}; docs/market-data.md defines the format. Whole cents and round lots take
- * fewer bytes than in {@link BookCodec}, because a slow reader's staleness is proportional to their number.
+ * Encodes the image of a book in a {@link PackedBookList}; docs/market-data.md defines the format. Whole cents and
+ * round lots take fewer bytes than in {@link BookCodec}, because a slow reader's staleness is proportional to their
+ * number.
  */
 public final class PackedBookCodec {
     public static final byte FORMAT_VERSION = 4;
-
-    private static final long UNKNOWN_SPAN_NS = PackedBookEncoder.changeSpanNsNullValue();
 
     /** A cent in price units, and a round lot in shares. */
     private static final int SCALE = 100;
@@ -29,17 +27,6 @@ public final class PackedBookCodec {
 
     private final VarintCursor cursor = new VarintCursor(BookCodec.MAX_LENGTH);
     private final Book decoded = new Book(0);
-
-    /** Returns the field {@code changeSpanNs} for a {@code changedSinceNs} that is 0 if unknown. */
-    public static long encodeChangeSpanNs(long timestampNs, long changedSinceNs) {
-        return changedSinceNs == 0
-                ? UNKNOWN_SPAN_NS
-                : Math.min(UNKNOWN_SPAN_NS, Math.max(0, timestampNs - changedSinceNs));
-    }
-
-    static long decodeChangedSinceNs(long timestampNs, long changeSpanNs) {
-        return changeSpanNs == UNKNOWN_SPAN_NS ? 0 : timestampNs - changeSpanNs;
-    }
 
     /** Returns bytes that are valid until the next call. They have the stale mark, but not the timestamp. */
     public DirectBuffer encodeImage(Book book) {

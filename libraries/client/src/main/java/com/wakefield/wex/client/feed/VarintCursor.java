@@ -46,10 +46,37 @@ final class VarintCursor {
             offset += Long.BYTES;
             remaining >>>= BITS_PER_WORD;
         }
-        long word = spreadBits(remaining);
+        writeWord(spreadBits(remaining));
+    }
+
+    private void writeWord(long word) {
         int lastByteShift = (Long.SIZE - 1 - Long.numberOfLeadingZeros(word | 1)) & -Byte.SIZE;
         buffer.putLong(offset, word | (CONTINUATION_BITS & ((1L << lastByteShift) - 1)), LITTLE_ENDIAN);
         offset += 1 + lastByteShift / Byte.SIZE;
+    }
+
+    /** Writes eight little-endian bytes. */
+    void writeFixed(long value) {
+        buffer.putLong(offset, value, LITTLE_ENDIAN);
+        offset += Long.BYTES;
+    }
+
+    /** Writes the bytes of {@code text} up to its NUL padding, with a continuation bit in all but the last. */
+    void writeAscii(long text) {
+        writeWord(text);
+    }
+
+    void writeBytes(DirectBuffer source, int sourceOffset, int length) {
+        buffer.putBytes(offset, source, sourceOffset, length);
+        offset += length;
+    }
+
+    int getOffset() {
+        return offset;
+    }
+
+    DirectBuffer getBuffer() {
+        return buffer;
     }
 
     DirectBuffer getWrittenBytes() {
@@ -83,6 +110,27 @@ final class VarintCursor {
         return value;
     }
 
+    /** Inverts {@link #writeAscii}. */
+    long readAscii() {
+        long word = buffer.getLong(offset, LITTLE_ENDIAN);
+        int length = getLength(word);
+        malformed |= length > Long.BYTES;
+        skipBytes(length);
+        return clearTrailingBytes(word) & ~CONTINUATION_BITS;
+    }
+
+    void skipBytes(long length) {
+        if (length < 0 || length > limit - offset) {
+            malformed = true;
+        } else {
+            offset += (int) length;
+        }
+    }
+
+    boolean hasRemaining() {
+        return offset < limit;
+    }
+
     /** Returns whether any integer since {@link #load} was truncated or too long. */
     boolean isMalformed() {
         return malformed;
@@ -91,6 +139,12 @@ final class VarintCursor {
     /** Returns the number of bytes up to the first without a continuation bit, or 9 if all have one. */
     private static int getLength(long word) {
         return 1 + Long.numberOfTrailingZeros(~word & CONTINUATION_BITS) / Byte.SIZE;
+    }
+
+    /** Clears the bytes after the first without a continuation bit. */
+    private static long clearTrailingBytes(long word) {
+        long endBits = ~word & CONTINUATION_BITS;
+        return word & (endBits ^ (endBits - 1));
     }
 
     /** Distributes the low 56 bits of {@code value} over the low seven bits of each byte. */
@@ -102,8 +156,7 @@ final class VarintCursor {
 
     /** Inverts {@link #spreadBits} for the bytes up to the first without a continuation bit. */
     private static long gatherBits(long word) {
-        long endBits = ~word & CONTINUATION_BITS;
-        long bits = word & (endBits ^ (endBits - 1));
+        long bits = clearTrailingBytes(word);
         bits = (bits & 0x007f_007f_007f_007fL) | ((bits >>> 1) & 0x3f80_3f80_3f80_3f80L);
         bits = (bits & 0x0000_3fff_0000_3fffL) | ((bits >>> 2) & 0x0fff_c000_0fff_c000L);
         return (bits & 0x0fff_ffffL) | ((bits >>> 4) & 0x00ff_ffff_f000_0000L);

@@ -10,7 +10,7 @@ import com.wakefield.wex.protocol.codec.BookAgeProbeDecoder;
 import com.wakefield.wex.protocol.codec.BooleanType;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.FeedStatusEncoder;
-import com.wakefield.wex.protocol.codec.PackedBookEncoder;
+import com.wakefield.wex.protocol.codec.PackedBooksEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeBookDecoder;
 import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
 import com.wakefield.wex.protocol.codec.SubscribeRejectedEncoder;
@@ -93,13 +93,12 @@ class FeedClientTest implements Acceptor, ConnectionHandler {
         Book book = new Book(symbol);
         book.setLastEvent(sequence, 1);
         book.getBids().addLevel(price, MarketRules.MAX_QUANTITY, 1);
-        DirectBuffer image = new PackedBookCodec().encodeImage(book);
-        image.byteArray()[image.capacity() / 2] ^= (byte) flippedBits;
+        PackedBookList books = new PackedBookList();
+        books.appendEntry(books.encodeEntry(symbol, book), 0);
+        DirectBuffer payload = books.takePayload();
+        payload.byteArray()[payload.capacity() - 8] ^= (byte) flippedBits;
         server.execute(() -> connection.append(new UpdateTimeEncoder()).timeNs(probeTimeNs));
-        server.execute(() -> connection
-                .append(new PackedBookEncoder(), image, 0, image.capacity())
-                .symbol(symbol)
-                .timestampNs(book.getTimestampNs()));
+        server.execute(() -> connection.append(new PackedBooksEncoder(), payload, 0, payload.capacity()));
         simulation.runFor(Duration.ofMillis(10));
     }
 

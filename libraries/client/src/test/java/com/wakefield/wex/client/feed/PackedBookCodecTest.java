@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** The tests of {@link BookCodec}, and those of what only the packed format has. */
 class PackedBookCodecTest extends BookCodecTest {
@@ -24,23 +22,6 @@ class PackedBookCodecTest extends BookCodecTest {
 
         assertThat(received).hasToString(expected.toString());
         assertThat(received.isMarkedStale()).isTrue();
-    }
-
-    @ParameterizedTest
-    @CsvSource({
-        "90000000000,90000000000",
-        "89999999999,89999999999",
-        "89900000000,89900000000",
-        "90000000001,90000000000",
-        "1,0",
-        "0,0"
-    })
-    void shouldKeepALowerBoundOfTheChangeTimeOrMakeItUnknown(long changedSinceNs, long expectedNs) {
-        long lastEventNs = 90_000_000_000L;
-
-        long spanNs = PackedBookCodec.encodeChangeSpanNs(lastEventNs, changedSinceNs);
-
-        assertThat(PackedBookCodec.decodeChangedSinceNs(lastEventNs, spanNs)).isEqualTo(expectedNs);
     }
 
     @Override

@@ -81,6 +81,9 @@ public final class DatagramSender implements Agent {
         private final SecretKey[] keys = new SecretKey[BATCH_CAPACITY];
         private int count;
 
+        @SuppressWarnings("UnusedVariable") // Storing the sum stops the JIT compiler from removing the loads.
+        private int loadedSum;
+
         @Override
         public void run() {
             try {
@@ -99,6 +102,11 @@ public final class DatagramSender implements Agent {
         private void sendDatagrams() {
             int datagramCount = count;
             count = 0;
+            // The cache misses of the sessions' addresses and keys overlap here, which they cannot between system
+            // calls.
+            for (int index = 0; index < datagramCount; index++) {
+                loadedSum += targets[index].hashCode() + keys[index].hashCode();
+            }
             for (int index = 0; index < datagramCount; index++) {
                 output.clear();
                 output.appendFrames(frames, offsets[index], offsets[index + 1] - offsets[index]);

@@ -40,6 +40,9 @@ public final class BookTopics {
     private byte[] availableDepths = new byte[0];
     private int topicCount;
 
+    /** Saves a cache miss for each sent book, until any topic has been reset. */
+    private boolean hasSequenceReset;
+
     BookTopics(BookSource source) {
         this.source = source;
     }
@@ -124,11 +127,12 @@ public final class BookTopics {
     /** Notes that the topic's current version has a lower sequence than the previous one, whose history is lost. */
     public void markSequenceReset(int topicIndex) {
         resetVersions[topicIndex] = versions[topicIndex];
+        hasSequenceReset = true;
     }
 
     /** Returns whether {@code version} precedes the topic's last {@link #markSequenceReset}. */
     boolean isOfLostHistory(int topicIndex, long version) {
-        return version != NO_VERSION && version < resetVersions[topicIndex];
+        return hasSequenceReset && version != NO_VERSION && version < resetVersions[topicIndex];
     }
 
     /** Changes the depth of one subscription. A depth of 0 stands for no subscription. */

@@ -120,7 +120,7 @@ public final class CreditWindow {
 
     /** Returns whether a subscriber that answers promptly has not answered, so that a datagram is probably lost. */
     boolean isPingLost(long nowNs) {
-        return allowsOverdraft() && pingPosition > acknowledgedPosition && nowNs - lastPingNs > BACKLOG_ROUND_TRIP_NS;
+        return allowsOverdraft() && pingPosition > acknowledgedPosition && nowNs - lastPingNs > getBacklogRoundTripNs();
     }
 
     /** Returns whether the last two pongs showed a backlog. A single one may follow a mere pause. */
@@ -137,7 +137,7 @@ public final class CreditWindow {
     public void onPong(long position, long nowNs) {
         if (position > acknowledgedPosition && position <= pingPosition) {
             wasBacklogged = backlogged;
-            backlogged = position < pingPosition || nowNs - lastPingNs > BACKLOG_ROUND_TRIP_NS;
+            backlogged = position < pingPosition || nowNs - lastPingNs > getBacklogRoundTripNs();
             lastPongIntervalNs = nowNs - lastPongNs;
             updatePacer(position, nowNs);
             double unpacedDecayTimeNs = backlogged ? DECAY_TIME_NS : noBacklogDecayTimeNs;
@@ -160,6 +160,10 @@ public final class CreditWindow {
             pacingEndNs = nowNs + PACING_DURATION_NS;
         }
         activePacer = nowNs < pacingEndNs ? pacer : null;
+    }
+
+    private long getBacklogRoundTripNs() {
+        return pacer == null ? BACKLOG_ROUND_TRIP_NS : pacer.getBacklogRoundTripNs();
     }
 
     /** Half a window more keeps the updates flowing until a lost ping or pong has been repeated. */

@@ -7,17 +7,20 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** The topics in one wire format. A version is encoded on demand, and once however many subscribers are sent it. */
 public final class EncodingCache {
-    private static final int VERSION_OFFSET = 0;
-    private static final int LENGTH_OFFSET = 8;
-    private static final int HEADER_LENGTH = 12;
+    private static final int LENGTH_OFFSET = 0;
+    private static final int HEADER_LENGTH = Integer.BYTES;
     private static final byte[] EMPTY_ENTRY = new byte[HEADER_LENGTH];
 
     private final BookTopics topics;
     private final Encoder encoder;
     private final UnsafeBuffer view = new UnsafeBuffer();
+    private final int[] outdatedTopicIndexes = new int[UpdateBatch.CAPACITY];
 
     /** Two per topic: the top of book, then ten levels. */
     private byte[][] entries = new byte[0][];
+
+    /** By entry. Kept apart, so that the loads of an outdated topic need not wait for its entry. */
+    private long[] encodedVersions = new long[0];
 
     /** Defines the wire format. */
     @FunctionalInterface
@@ -31,44 +34,57 @@ public final class EncodingCache {
         this.encoder = encoder;
     }
 
-    /** Returns the encoding of the topic's current version, which is valid until the next call. */
-    DirectBuffer getEncoding(int topicIndex, int depth) {
-        view.wrap(getEntry(topicIndex, depth));
-        if (view.getLong(VERSION_OFFSET) != topics.getVersion(topicIndex)) {
-            updateEntry(topicIndex, depth);
+    /** Encodes the outdated books of {@code batch}. The loops are short, so that the cache misses overlap. */
+    void refreshEntries(UpdateBatch batch, int depth) {
+        if (entries.length < 2 * topics.getCount()) {
+            setCapacity(2 * topics.getCount());
         }
-        view.wrap(view.byteArray(), HEADER_LENGTH, view.getInt(LENGTH_OFFSET));
+        int outdatedCount = 0;
+        long sum = 0;
+        for (int index = 0; index < batch.count; index++) {
+            int topicIndex = batch.topicIndexes[index];
+            int entryIndex = getEntryIndex(topicIndex, depth);
+            sum += entries[entryIndex][entries[entryIndex].length - 1];
+            outdatedTopicIndexes[outdatedCount] = topicIndex;
+            outdatedCount += Long.signum(topics.getVersion(topicIndex) - encodedVersions[entryIndex]);
+        }
+        for (int index = 0; index < outdatedCount; index++) {
+            int topicIndex = outdatedTopicIndexes[index];
+            sum += topics.getSymbol(topicIndex) + topics.getRecords().loadTop(topicIndex);
+            sum += depth > Book.TOP_DEPTH ? topics.getRecords().loadDeepLevels(topicIndex) : 0;
+        }
+        batch.loadedSum = sum;
+        for (int index = 0; index < outdatedCount; index++) {
+            updateEntry(outdatedTopicIndexes[index], depth);
+        }
+    }
+
+    /** Returns a result of the last {@link #refreshEntries}, which is valid until the next call of either. */
+    DirectBuffer getEncoding(int topicIndex, int depth) {
+        byte[] entry = entries[getEntryIndex(topicIndex, depth)];
+        view.wrap(entry);
+        view.wrap(entry, HEADER_LENGTH, view.getInt(LENGTH_OFFSET));
         return view;
-    }
-
-    /** Reads cache lines of an entry, and returns a sum that the caller must store. */
-    int loadEntry(int topicIndex, int depth) {
-        byte[] entry = getEntry(topicIndex, depth);
-        return entry[entry.length / 2] + entry[entry.length - 1];
-    }
-
-    private byte[] getEntry(int topicIndex, int depth) {
-        int entryIndex = getEntryIndex(topicIndex, depth);
-        return entryIndex < entries.length && entries[entryIndex] != null ? entries[entryIndex] : EMPTY_ENTRY;
     }
 
     private void updateEntry(int topicIndex, int depth) {
         DirectBuffer encoded = encoder.encodeBook(topics.getSymbol(topicIndex), topics.readBook(topicIndex, depth));
+        int entryIndex = getEntryIndex(topicIndex, depth);
         int length = encoded.capacity();
-        if (view.capacity() < HEADER_LENGTH + length) {
-            view.wrap(allocateEntry(getEntryIndex(topicIndex, depth), HEADER_LENGTH + length));
+        if (entries[entryIndex].length < HEADER_LENGTH + length) {
+            entries[entryIndex] = new byte[HEADER_LENGTH + length + length / 4];
         }
-        view.putLong(VERSION_OFFSET, topics.getVersion(topicIndex));
+        encodedVersions[entryIndex] = topics.getVersion(topicIndex);
+        view.wrap(entries[entryIndex]);
         view.putInt(LENGTH_OFFSET, length);
         view.putBytes(HEADER_LENGTH, encoded, 0, length);
     }
 
-    private byte[] allocateEntry(int entryIndex, int minLength) {
-        if (entryIndex >= entries.length) {
-            entries = Arrays.copyOf(entries, 2 * topics.getCount());
-        }
-        entries[entryIndex] = new byte[minLength + minLength / 4];
-        return entries[entryIndex];
+    private void setCapacity(int entryCount) {
+        int previousCount = entries.length;
+        entries = Arrays.copyOf(entries, entryCount);
+        encodedVersions = Arrays.copyOf(encodedVersions, entryCount);
+        Arrays.fill(entries, previousCount, entryCount, EMPTY_ENTRY);
     }
 
     private static int getEntryIndex(int topicIndex, int depth) {

@@ -56,6 +56,11 @@ final class ReadRatePacer {
         return hasRate;
     }
 
+    /** Returns the round trip above which a ping has waited behind more than its own round. */
+    long getBacklogRoundTripNs() {
+        return Math.max(minRoundTripNs + BACKLOG_DELAY_NS, roundDurationNs + ROUND_SLACK_NS);
+    }
+
     boolean hasCredit() {
         return unreadBytes < Math.max(MIN_ROUND_BYTES, bytesPerNs * roundDurationNs);
     }
@@ -76,8 +81,7 @@ final class ReadRatePacer {
     void onPong(long readBytes, long elapsedNs, long remainingBytes, long roundTripNs, long nowNs) {
         advanceTo(nowNs);
         minRoundTripNs = Math.min(minRoundTripNs, roundTripNs);
-        boolean hasBacklog =
-                roundTripNs > Math.max(minRoundTripNs + BACKLOG_DELAY_NS, roundDurationNs + ROUND_SLACK_NS);
+        boolean hasBacklog = roundTripNs > getBacklogRoundTripNs();
         margin = hasBacklog ? 0 : Math.min(MAX_MARGIN, Math.max(MIN_MARGIN, 2 * margin));
         hasRate = elapsedNs <= MAX_SAMPLE_DURATION_NS;
         if (hasRate) {

@@ -4,7 +4,6 @@ import static com.wakefield.wex.marketdata.conflation.BookTopics.NO_VERSION;
 import static com.wakefield.wex.marketdata.conflation.SubscriptionTable.NO_ROW;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.Conflation;
 import com.wakefield.wex.client.feed.PartitionSet;
 import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
@@ -94,6 +93,10 @@ public final class SubscriberSession {
 
     public SubscriptionRequests getRequests() {
         return requests;
+    }
+
+    public EncodingCache getEncodings() {
+        return encodings;
     }
 
     /** The subscriber has read everything before the ping that carried {@code position}. */
@@ -421,7 +424,11 @@ public final class SubscriberSession {
 
     /** Sends books of the batch until credit runs out or the sink closes this session, and returns their number. */
     private int sendBatch() {
-        prefetchBatch();
+        encodings.refreshEntries(batch, depth);
+        for (int index = 0; index < batch.count; index++) {
+            batch.changedSinceNs[index] = topics.getChangedSinceNs(
+                    batch.topicIndexes[index], subscriptions.getSentVersion(batch.rows[index]));
+        }
         int index = 0;
         for (; index < batch.count && window.hasCredit() && subscriptions.getRowCount() > 0; index++) {
             int topicIndex = batch.topicIndexes[index];
@@ -443,25 +450,6 @@ public final class SubscriberSession {
             sendPingIfDue();
         }
         return index;
-    }
-
-    /** The loops are short, so that the cache misses of the books overlap. */
-    private void prefetchBatch() {
-        long sum = 0;
-        for (int index = 0; index < batch.count; index++) {
-            int topicIndex = batch.topicIndexes[index];
-            sum += topics.getSymbol(topicIndex)
-                    + topics.getRecords().loadTop(topicIndex)
-                    + encodings.loadEntry(topicIndex, depth);
-        }
-        for (int index = 0; index < batch.count; index++) {
-            batch.changedSinceNs[index] = topics.getChangedSinceNs(
-                    batch.topicIndexes[index], subscriptions.getSentVersion(batch.rows[index]));
-        }
-        for (int index = 0; index < batch.count && depth > Book.TOP_DEPTH; index++) {
-            sum += topics.getRecords().loadDeepLevels(batch.topicIndexes[index]);
-        }
-        batch.loadedSum = sum;
     }
 
     private void sendPingIfDue() {

@@ -2,7 +2,7 @@ package com.wakefield.wex.marketdata.conflation;
 
 /** The books that a session is about to send, whose memory is prefetched together. A node's sessions share one. */
 final class UpdateBatch {
-    private static final int CAPACITY = 16;
+    static final int CAPACITY = 16;
 
     final int[] rows = new int[CAPACITY];
     final int[] topicIndexes = new int[CAPACITY];

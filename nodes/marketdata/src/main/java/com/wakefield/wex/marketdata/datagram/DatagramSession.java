@@ -31,6 +31,7 @@ public final class DatagramSession implements UpdateSink {
     /** Leaves room for the other messages of a datagram. */
     private static final int MAX_UPDATES_LENGTH = DatagramBuffer.MAX_LENGTH
             - DatagramBuffer.TAG_LENGTH
+            - BookFrames.MAX_UPDATE_GROWTH
             - (Frame.HEADER_LENGTH + BookDatagramEncoder.BLOCK_LENGTH)
             - (Frame.HEADER_LENGTH + BookConfirmationEncoder.BLOCK_LENGTH)
             - (Frame.HEADER_LENGTH + FeedPingEncoder.BLOCK_LENGTH)
@@ -167,7 +168,7 @@ public final class DatagramSession implements UpdateSink {
                 frames.appendUpdateTime(updateTimeNs);
             }
         }
-        frames.appendUpdate(encodedBook, changedSinceNs);
+        frames.appendUpdate(subscriber.getEncodings(), encodedBook, changedSinceNs);
         lastBookSequence = sequence;
     }
 
