@@ -57,6 +57,7 @@ public final class NodeServer {
      */
     public void run() {
         ProcessLog.startWriterThread();
+        AsyncTeardown.start();
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> haltProcess(failure));
         Runtime.getRuntime().addShutdownHook(new Thread(this::stopAndWait, "shutdown"));
         try {

@@ -1,0 +1,88 @@
+package com.wakefield.wex.server;
+
+import com.sun.jna.Native;
+import com.sun.jna.NativeLibrary;
+import com.sun.jna.Platform;
+import com.sun.jna.Pointer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the sockets of a dying process close at once. Linux frees a process's address space before it closes its files,
+ * and the peers notice nothing meanwhile. So a child process shares that address space, as in QEMU's async-teardown. It
+ * only sleeps, and the kernel kills it when this process's files close. See journal/failover-pause.md.
+ */
+final class AsyncTeardown {
+    private static final Logger LOG = LoggerFactory.getLogger(AsyncTeardown.class);
+    private static final String PROCESS_NAME = "wex-teardown";
+    private static final Path THREAD_NAME_FILE = Path.of("/proc/thread-self/comm");
+    private static final int STACK_LENGTH = 64 * 1024;
+    private static final int SIGNAL_SET_LENGTH = 128;
+
+    private static final int CLONE_VM = 0x100;
+    private static final int SIG_SETMASK = 2;
+    private static final int SIGKILL = 9;
+    private static final int F_SETFL = 4;
+    private static final int F_SETOWN = 8;
+    private static final int F_SETSIG = 10;
+    private static final int O_ASYNC = 0x2000;
+
+    private AsyncTeardown() {}
+
+    /**
+     * Call this before the process opens sockets or locks files, because the child keeps a copy of each descriptor. The
+     * calling thread must live as long as the process, because the child shares its thread-local storage.
+     */
+    static void start() {
+        if (!Platform.isLinux() || !(Platform.isIntel() || Platform.isARM())) {
+            return;
+        }
+        try {
+            CLibrary library = CLibrary.loadLibrary();
+            int pid = cloneProcess(library);
+            if (!tryKillAtExit(library, pid)) {
+                int errno = Native.getLastError();
+                library.kill(pid, SIGKILL);
+                throw new IOException("cannot set up its pipe: errno " + errno);
+            }
+        } catch (IOException | LinkageError e) {
+            LOG.warn("cannot start {}, so peers will notice a crash later: {}", PROCESS_NAME, e.toString());
+        }
+    }
+
+    /** The child inherits the thread's name and signal mask. It must never run a signal handler of the JVM. */
+    private static int cloneProcess(CLibrary library) throws IOException {
+        Pointer function = NativeLibrary.getInstance("c").getFunction("pause");
+        Pointer stackEnd = new Pointer(Native.malloc(STACK_LENGTH) + STACK_LENGTH);
+        byte[] allSignals = new byte[SIGNAL_SET_LENGTH];
+        byte[] previousSignals = new byte[SIGNAL_SET_LENGTH];
+        library.sigfillset(allSignals);
+        String threadName = Files.readString(THREAD_NAME_FILE).strip();
+        Files.writeString(THREAD_NAME_FILE, PROCESS_NAME);
+        library.sigprocmask(SIG_SETMASK, allSignals, previousSignals);
+        int pid = library.clone(function, stackEnd, CLONE_VM, null);
+        int errno = Native.getLastError();
+        library.sigprocmask(SIG_SETMASK, previousSignals, null);
+        Files.writeString(THREAD_NAME_FILE, threadName);
+        if (pid < 0) {
+            throw new IOException("clone has failed with errno " + errno);
+        }
+        return pid;
+    }
+
+    /** Only this process has the pipe. Whichever end closes first sends SIGKILL to {@code pid}, the other's owner. */
+    private static boolean tryKillAtExit(CLibrary library, int pid) {
+        int[] descriptors = new int[2];
+        boolean isArmed = library.pipe(descriptors) == 0;
+        for (int descriptor : descriptors) {
+            isArmed = isArmed
+                    && library.fcntl(descriptor, F_SETOWN, pid) == 0
+                    && library.fcntl(descriptor, F_SETSIG, SIGKILL) == 0
+                    && library.fcntl(descriptor, F_SETFL, O_ASYNC) == 0;
+        }
+        return isArmed;
+    }
+}
