@@ -33,7 +33,7 @@ public final class ChaosCommand implements Callable<Integer> {
             paramLabel = "NAME",
             defaultValue = "random",
             description = "random (the default), hot-symbol-failover, lagging-subscribers, retry-storm, "
-                    + "slow-machines, repeated-handover, fix-failover or replica-set-kill.")
+                    + "slow-machines, slow-links, interrupted-fetches, repeated-handover, fix-failover or replica-set-kill.")
     private String scenarioName;
 
     @Option(

@@ -24,8 +24,7 @@ record ChaosRun(Scenario scenario, TrialOptions options, long seed, PrintWriter 
     /** Returns the injected faults. Throws if the run failed. */
     List<Fault> execute() throws IOException, InterruptedException {
         SplittableRandom random = new SplittableRandom(seed);
-        ClusterSettings settings =
-                scenario == Scenario.RANDOM ? RandomFaults.chooseSettings(random) : ClusterSettings.DEFAULTS;
+        ClusterSettings settings = scenario.chooseSettings(random);
         try (Trial trial = options.createTrial("wex-chaos-" + seed + "-", settings)) {
             progress.println(describeRun() + " with "
                     + trial.getDirectory().clusterFile().settings());
@@ -39,7 +38,7 @@ record ChaosRun(Scenario scenario, TrialOptions options, long seed, PrintWriter 
     }
 
     private List<Fault> runTrial(Trial trial, SplittableRandom random) throws IOException, InterruptedException {
-        if (scenario == Scenario.RANDOM) {
+        if (scenario.needsProxy()) {
             trial.routeLinksThroughProxy();
         }
         trial.getCluster().startNodes(Trial.READY_TIMEOUT, progress::println);

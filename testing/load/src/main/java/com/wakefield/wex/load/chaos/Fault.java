@@ -18,6 +18,8 @@ record Fault(Type type, NodeConfig node) {
         CUT_OUTBOUND,
         /** Every connection between the node and other nodes is closed, with the data in flight lost. */
         RESET_LINKS,
+        /** All that the node sends to other nodes arrives late. */
+        DELAY_LINKS,
         WIPE_DISK,
         ROLL_BACK_DISK
     }

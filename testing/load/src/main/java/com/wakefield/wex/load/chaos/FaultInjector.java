@@ -1,5 +1,7 @@
 package com.wakefield.wex.load.chaos;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.time.Duration;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
@@ -23,6 +25,7 @@ import org.agrona.IoUtil;
 /** Applies faults to the nodes of a trial, and records each in the trial's faults.log. Thread-safe. */
 final class FaultInjector {
     private static final long SHORT_PAUSE_MS = 15;
+    private static final long LINK_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final Trial trial;
     private final LocalCluster cluster;
@@ -126,9 +129,15 @@ final class FaultInjector {
         feedOutages.onUnreachable(List.of(node));
     }
 
+    void delayLinks(List<NodeConfig> nodes) throws IOException {
+        recordFaults(Fault.Type.DELAY_LINKS, nodes);
+        nodes.forEach(node -> trial.getProxy().setDelayNs(node, LINK_DELAY_NS));
+    }
+
     void restoreLinks(NodeConfig node) throws IOException {
         logEvent("restore-links", List.of(node));
         trial.getProxy().setBlocked(node, false, false);
+        trial.getProxy().setDelayNs(node, 0);
         feedOutages.onReachable(List.of(node));
     }
 
@@ -140,6 +149,22 @@ final class FaultInjector {
     void restartWithEmptyDisk(NodeConfig node) throws IOException {
         killAndDeleteData(Fault.Type.WIPE_DISK, node);
         restartNodes(List.of(node));
+    }
+
+    /** Restarts {@code node}, and returns once it has logged {@code logText}, or after {@code timeout}. */
+    void restartUntilLogged(NodeConfig node, String logText, Duration timeout)
+            throws IOException, InterruptedException {
+        Path logFile = trial.getDirectory().getLogFile(node);
+        int logLength = Files.readString(logFile, ISO_8859_1).length();
+        restartNodes(List.of(node));
+        long startNs = System.nanoTime();
+        while (System.nanoTime() - startNs < timeout.toNanos()) {
+            if (Files.readString(logFile, ISO_8859_1).indexOf(logText, logLength) >= 0) {
+                logEvent("found '" + logText + "' in the log of", List.of(node));
+                return;
+            }
+            Thread.sleep(1);
+        }
     }
 
     /** Copies the node's files. The node is paused meanwhile, so the copy is a state that its disk really had. */
@@ -161,7 +186,7 @@ final class FaultInjector {
         restartNodes(List.of(node));
     }
 
-    private void killAndDeleteData(Fault.Type type, NodeConfig node) throws IOException {
+    void killAndDeleteData(Fault.Type type, NodeConfig node) throws IOException {
         recordFaults(type, List.of(node));
         cluster.killNodes(List.of(node));
         feedOutages.onStopped(List.of(node));

@@ -1,5 +1,11 @@
 package com.wakefield.wex.load.chaos;
 
+import com.wakefield.wex.transport.Timer;
+import java.util.Arrays;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.HashMap;
+import java.util.Map;
 import com.wakefield.wex.config.ClusterFile;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
@@ -16,7 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A TCP proxy for the links between nodes, which cuts them without privileges. Each node gets its own cluster file in
+ * A TCP proxy for the links between nodes, which cuts or delays them without privileges. Each node gets its own cluster file in
  * which the other nodes' ports are the proxy's, so the proxy knows both ends of every connection. A blocked direction
  * behaves like a network that drops packets: neither data nor a close arrives until the block ends.
  */
@@ -28,22 +34,27 @@ final class LinkProxy implements AutoCloseable {
     private final Set<Pipe> pipes = new HashSet<>();
     private final Set<String> blockedReceivers = new HashSet<>();
     private final Set<String> blockedSenders = new HashSet<>();
+    private final Map<String, Long> delaysNsBySender = new HashMap<>();
+    private final ByteBuffer readBuffer = ByteBuffer.allocate(BUFFER_BYTES);
     private volatile boolean closed;
     private final Thread thread = new Thread(() -> loop.runUntil(() -> closed, 0), "link-proxy");
 
     /** One socket of a proxied connection, and the node at its far end. */
     private record Side(String nodeName, Socket socket) {}
 
+    /** The bytes of one read. An empty chunk is the end of the stream. */
+    private record Chunk(ByteBuffer bytes, long dueNs) {}
+
     /** Handles the socket that {@code incoming} reads and {@code outgoing} writes. */
     private record SideHandler(Pipe incoming, Pipe outgoing) implements Socket.Handler {
         @Override
         public void onReadable() {
-            incoming.forwardBytes();
+            incoming.readChunk();
         }
 
         @Override
         public void onWritable() {
-            outgoing.forwardBytes();
+            outgoing.writeDueChunks();
         }
     }
 
@@ -80,6 +91,11 @@ final class LinkProxy implements AutoCloseable {
                         },
                         loop::execute)
                 .join();
+    }
+
+    /** Delays all that {@code node} sends from now on by {@code delayNs}. */
+    void setDelayNs(NodeConfig node, long delayNs) {
+        CompletableFuture.runAsync(() -> delaysNsBySender.put(node.name(), delayNs), loop::execute).join();
     }
 
     void closeConnections(NodeConfig node) {
@@ -123,11 +139,12 @@ final class LinkProxy implements AutoCloseable {
 
     /** One direction of a proxied connection. */
     private final class Pipe {
-        private final ByteBuffer pendingBytes =
-                ByteBuffer.allocate(BUFFER_BYTES).flip();
+        private final Queue<Chunk> chunks = new ArrayDeque<>();
+        private final Timer delayTimer = loop.createTimer(this::writeDueChunks);
         private final Side sender;
         private final Side receiver;
         private final Pipe reverse;
+        private boolean hasEnded;
 
         Pipe(Side sender, Side receiver) {
             this.sender = sender;
@@ -147,17 +164,38 @@ final class LinkProxy implements AutoCloseable {
             updateInterest();
         }
 
-        void forwardBytes() {
+        void readChunk() {
             try {
-                if (!pendingBytes.hasRemaining()) {
-                    int byteCount = sender.socket.read(pendingBytes.clear());
-                    pendingBytes.flip();
-                    if (byteCount < 0) {
+                int byteCount = sender.socket.read(readBuffer.clear());
+                if (byteCount != 0) {
+                    hasEnded = byteCount < 0;
+                    chunks.add(new Chunk(
+                            ByteBuffer.wrap(Arrays.copyOf(readBuffer.array(), readBuffer.position())),
+                            loop.refreshTime() + delaysNsBySender.getOrDefault(sender.nodeName, 0L)));
+                    writeDueChunks();
+                }
+            } catch (IOException e) {
+                closeConnection();
+            }
+        }
+
+        void writeDueChunks() {
+            try {
+                while (hasDueChunk() && !isBlocked()) {
+                    ByteBuffer bytes = chunks.element().bytes;
+                    if (bytes.capacity() == 0) {
                         closeConnection();
                         return;
                     }
+                    receiver.socket.write(bytes);
+                    if (bytes.hasRemaining()) {
+                        break;
+                    }
+                    chunks.remove();
                 }
-                receiver.socket.write(pendingBytes);
+                if (!chunks.isEmpty() && !hasDueChunk()) {
+                    delayTimer.schedule(chunks.element().dueNs - loop.getNowNs());
+                }
                 updateInterest();
                 reverse.updateInterest();
             } catch (IOException e) {
@@ -168,15 +206,20 @@ final class LinkProxy implements AutoCloseable {
         /** Sets the events of the sender's socket, which this pipe reads and the reverse pipe writes. */
         void updateInterest() {
             sender.socket.setInterest(
-                    !isBlocked() && !pendingBytes.hasRemaining(),
-                    !reverse.isBlocked() && reverse.pendingBytes.hasRemaining());
+                    !isBlocked() && !hasEnded && !hasDueChunk(), !reverse.isBlocked() && reverse.hasDueChunk());
         }
 
         void closeConnection() {
             sender.socket.close();
             receiver.socket.close();
+            delayTimer.cancel();
+            reverse.delayTimer.cancel();
             pipes.remove(this);
             pipes.remove(reverse);
+        }
+
+        private boolean hasDueChunk() {
+            return !chunks.isEmpty() && chunks.element().dueNs <= loop.getNowNs();
         }
 
         private boolean isBlocked() {

@@ -134,6 +134,11 @@ final class RandomFaults implements Callable<Void> {
                 Thread.sleep(durationMs);
                 injector.restoreLinks(node);
             }
+            case DELAY_LINKS -> {
+                injector.delayLinks(List.of(node));
+                Thread.sleep(durationMs);
+                injector.restoreLinks(node);
+            }
             case RESET_LINKS -> injector.resetLinks(node);
             case WIPE_DISK -> injector.restartWithEmptyDisk(node);
             case ROLL_BACK_DISK -> {

@@ -1,5 +1,8 @@
 package com.wakefield.wex.load.chaos;
 
+import com.wakefield.wex.config.SettingsTable;
+import com.wakefield.wex.config.ClusterSettings;
+import java.time.Duration;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.load.LoadRun;
@@ -14,6 +17,16 @@ enum Scenario {
         @Override
         void injectFaults(FaultInjector injector, LoadRun load, SplittableRandom random) throws InterruptedException {
             RandomFaults.injectFaults(injector, load, random);
+        }
+
+        @Override
+        ClusterSettings chooseSettings(SplittableRandom random) {
+            return RandomFaults.chooseSettings(random);
+        }
+
+        @Override
+        boolean needsProxy() {
+            return true;
         }
     },
 
@@ -102,6 +115,59 @@ enum Scenario {
         }
     },
 
+    /** The output of the primaries, and then of a gateway, is delayed, so work moves. Then a gateway is cut off. */
+    SLOW_LINKS {
+        @Override
+        boolean needsProxy() {
+            return true;
+        }
+
+        @Override
+        void injectFaults(FaultInjector injector, LoadRun load, SplittableRandom random)
+                throws IOException, InterruptedException {
+            waitForRandomTimeAtPeak(load, random);
+            long stepMs = load.getTimeUntilPeakEnd().toMillis() / 4;
+            List<NodeConfig> gateways = injector.getConfig().getNodes(NodeKind.GATEWAY);
+            for (List<NodeConfig> slowNodes : List.of(injector.findPrimaries(), gateways.subList(0, 1))) {
+                injector.delayLinks(slowNodes);
+                Thread.sleep(stepMs);
+                for (NodeConfig node : slowNodes) {
+                    injector.restoreLinks(node);
+                }
+            }
+            NodeConfig lastGateway = gateways.get(gateways.size() - 1);
+            injector.cutLinks(Fault.Type.CUT_LINKS, lastGateway);
+            Thread.sleep(stepMs);
+            injector.restoreLinks(lastGateway);
+        }
+    },
+
+    /** An emptied backup is killed as it fetches a snapshot, and then the older logs. So is an emptied publisher. */
+    INTERRUPTED_FETCHES {
+        @Override
+        ClusterSettings chooseSettings(SplittableRandom random) {
+            return SettingsTable.replaceValue(ClusterSettings.DEFAULTS, "snapshot_interval_bytes", "1048576");
+        }
+
+        @Override
+        void injectFaults(FaultInjector injector, LoadRun load, SplittableRandom random)
+                throws IOException, InterruptedException {
+            load.waitUntilPeak();
+            // A replica downloads a snapshot only once the journal has outgrown the primary's cache.
+            Thread.sleep(load.getTimeUntilPeakEnd().toMillis() / 3);
+            List<NodeConfig> backups = new ArrayList<>(injector.getConfig().getReplicas(0));
+            backups.removeAll(injector.findPrimaries());
+            interruptFetches(
+                    injector,
+                    RandomFaults.chooseElement(backups, random),
+                    "downloading the snapshot",
+                    "copying it from a peer");
+            for (NodeConfig publisher : injector.getConfig().getNodes(NodeKind.PUBLISHER).stream().limit(1).toList()) {
+                interruptFetches(injector, publisher, "loaded a replica's snapshot");
+            }
+        }
+    },
+
     /** SIGTERM to every primary, repeated as soon as the replicas are ready again. */
     REPEATED_HANDOVER {
         @Override
@@ -163,6 +229,7 @@ enum Scenario {
     private static final long RETRY_BACKLOG_MS = 300;
     private static final long SLOWDOWN_MS = 2_000;
     private static final int MAX_START_DELAY_MS = 2_000;
+    private static final Duration FETCH_START_TIMEOUT = Duration.ofSeconds(30);
 
     /** Longer than the initiators' timeout, so the old primary resumes with sessions that have moved on. */
     private static final long FIX_FREEZE_MS = 3_000;
@@ -170,6 +237,14 @@ enum Scenario {
     /** Injects faults while {@code load} runs, and returns with every node running and every link restored. */
     abstract void injectFaults(FaultInjector injector, LoadRun load, SplittableRandom random)
             throws IOException, InterruptedException;
+
+    ClusterSettings chooseSettings(SplittableRandom random) {
+        return ClusterSettings.DEFAULTS;
+    }
+
+    boolean needsProxy() {
+        return false;
+    }
 
     long getHotSymbolRate(long peakRate) {
         return 0;
@@ -182,6 +257,17 @@ enum Scenario {
     /** Returns the longest time for which a partition may acknowledge nothing. */
     double getMaxAckGapMs() {
         return Double.POSITIVE_INFINITY;
+    }
+
+    /** Empties {@code node}, and kills it again at each of {@code logTexts}. */
+    private static void interruptFetches(FaultInjector injector, NodeConfig node, String... logTexts)
+            throws IOException, InterruptedException {
+        injector.killAndDeleteData(Fault.Type.WIPE_DISK, node);
+        for (String logText : logTexts) {
+            injector.restartUntilLogged(node, logText, FETCH_START_TIMEOUT);
+            injector.killNodes(List.of(node));
+        }
+        injector.restartNodes(List.of(node));
     }
 
     private static void waitForRandomTimeAtPeak(LoadRun load, SplittableRandom random) throws InterruptedException {

@@ -75,6 +75,18 @@ class LinkProxyTest {
     }
 
     @Test
+    void shouldDelayDataAndThenTheEndOfTheStream() throws IOException {
+        long delayNs = 200_000_000;
+        proxy.setDelayNs(clientNode, delayNs);
+        long startNs = System.nanoTime();
+        client.getOutputStream().write(new byte[] {1, 2});
+        client.close();
+
+        assertThat(server.getInputStream().readAllBytes()).containsExactly(1, 2);
+        assertThat(System.nanoTime() - startNs).isGreaterThanOrEqualTo(delayNs);
+    }
+
+    @Test
     void shouldCloseBothEndsOfAConnection() throws IOException {
         proxy.closeConnections(clientNode);
 
