@@ -1,11 +1,11 @@
 package com.wakefield.wex.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import com.wakefield.wex.config.NodeKind;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Each background fetch of an emptied node, with a power loss at either end of it. The final checks require the whole
@@ -21,7 +21,8 @@ class FetchScenarioTest extends InterruptionScenario {
             runLoad(Duration.ofMillis(10));
         }
         exchange.runFor(Duration.ofSeconds(1));
-        replicas.forEach(replica -> replica.getDisk().setReadLatencyNs(Duration.ofMillis(2).toNanos()));
+        replicas.forEach(replica ->
+                replica.getDisk().setReadLatencyNs(Duration.ofMillis(2).toNanos()));
     }
 
     @ParameterizedTest

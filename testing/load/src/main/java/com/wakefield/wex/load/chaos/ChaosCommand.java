@@ -32,8 +32,9 @@ public final class ChaosCommand implements Callable<Integer> {
             names = "--scenario",
             paramLabel = "NAME",
             defaultValue = "random",
-            description = "random (the default), hot-symbol-failover, lagging-subscribers, retry-storm, "
-                    + "slow-machines, slow-links, interrupted-fetches, repeated-handover, fix-failover or replica-set-kill.")
+            description =
+                    "random (the default), hot-symbol-failover, lagging-subscribers, retry-storm, "
+                            + "slow-machines, slow-links, interrupted-fetches, repeated-handover, fix-failover or replica-set-kill.")
     private String scenarioName;
 
     @Option(

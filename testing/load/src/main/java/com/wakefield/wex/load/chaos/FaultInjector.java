@@ -1,7 +1,6 @@
 package com.wakefield.wex.load.chaos;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.time.Duration;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;

@@ -1,11 +1,5 @@
 package com.wakefield.wex.load.chaos;
 
-import com.wakefield.wex.transport.Timer;
-import java.util.Arrays;
-import java.util.ArrayDeque;
-import java.util.Queue;
-import java.util.HashMap;
-import java.util.Map;
 import com.wakefield.wex.config.ClusterFile;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
@@ -13,18 +7,24 @@ import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Network;
 import com.wakefield.wex.transport.Socket;
+import com.wakefield.wex.transport.Timer;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A TCP proxy for the links between nodes, which cuts or delays them without privileges. Each node gets its own cluster file in
- * which the other nodes' ports are the proxy's, so the proxy knows both ends of every connection. A blocked direction
- * behaves like a network that drops packets: neither data nor a close arrives until the block ends.
+ * A TCP proxy for the links between nodes, which cuts or delays them without privileges. Each node gets its own cluster
+ * file in which the other nodes' ports are the proxy's, so the proxy knows both ends of every connection. A blocked
+ * direction behaves like a network that drops packets: neither data nor a close arrives until the block ends.
  */
 final class LinkProxy implements AutoCloseable {
     private static final Set<Service> PROXIED_SERVICES = Set.of(Service.REPLICATION, Service.LINK, Service.FEED);
@@ -95,7 +95,8 @@ final class LinkProxy implements AutoCloseable {
 
     /** Delays all that {@code node} sends from now on by {@code delayNs}. */
     void setDelayNs(NodeConfig node, long delayNs) {
-        CompletableFuture.runAsync(() -> delaysNsBySender.put(node.name(), delayNs), loop::execute).join();
+        CompletableFuture.runAsync(() -> delaysNsBySender.put(node.name(), delayNs), loop::execute)
+                .join();
     }
 
     void closeConnections(NodeConfig node) {

@@ -1,12 +1,12 @@
 package com.wakefield.wex.load.chaos;
 
-import com.wakefield.wex.config.SettingsTable;
 import com.wakefield.wex.config.ClusterSettings;
-import java.time.Duration;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.SettingsTable;
 import com.wakefield.wex.load.LoadRun;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -162,7 +162,9 @@ enum Scenario {
                     RandomFaults.chooseElement(backups, random),
                     "downloading the snapshot",
                     "copying it from a peer");
-            for (NodeConfig publisher : injector.getConfig().getNodes(NodeKind.PUBLISHER).stream().limit(1).toList()) {
+            for (NodeConfig publisher : injector.getConfig().getNodes(NodeKind.PUBLISHER).stream()
+                    .limit(1)
+                    .toList()) {
                 interruptFetches(injector, publisher, "loaded a replica's snapshot");
             }
         }
