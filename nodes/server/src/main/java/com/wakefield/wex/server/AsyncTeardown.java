@@ -1,5 +1,6 @@
 package com.wakefield.wex.server;
 
+import com.sun.jna.Function;
 import com.sun.jna.Native;
 import com.sun.jna.NativeLibrary;
 import com.sun.jna.Platform;
@@ -41,11 +42,10 @@ final class AsyncTeardown {
             return;
         }
         try {
-            CLibrary library = CLibrary.loadLibrary();
-            int pid = cloneProcess(library);
-            if (!tryKillAtExit(library, pid)) {
+            int pid = cloneProcess();
+            if (!tryKillAtExit(pid)) {
                 int errno = Native.getLastError();
-                library.kill(pid, SIGKILL);
+                callFunction("kill", pid, SIGKILL);
                 throw new IOException("cannot set up its pipe: errno " + errno);
             }
         } catch (IOException | LinkageError e) {
@@ -54,18 +54,17 @@ final class AsyncTeardown {
     }
 
     /** The child inherits the thread's name and signal mask. It must never run a signal handler of the JVM. */
-    private static int cloneProcess(CLibrary library) throws IOException {
-        Pointer function = NativeLibrary.getInstance("c").getFunction("pause");
+    private static int cloneProcess() throws IOException {
         Pointer stackEnd = new Pointer(Native.malloc(STACK_LENGTH) + STACK_LENGTH);
         byte[] allSignals = new byte[SIGNAL_SET_LENGTH];
         byte[] previousSignals = new byte[SIGNAL_SET_LENGTH];
-        library.sigfillset(allSignals);
+        callFunction("sigfillset", (Object) allSignals);
         String threadName = Files.readString(THREAD_NAME_FILE).strip();
         Files.writeString(THREAD_NAME_FILE, PROCESS_NAME);
-        library.sigprocmask(SIG_SETMASK, allSignals, previousSignals);
-        int pid = library.clone(function, stackEnd, CLONE_VM, null);
+        callFunction("sigprocmask", SIG_SETMASK, allSignals, previousSignals);
+        int pid = callFunction("clone", findFunction("pause"), stackEnd, CLONE_VM, 0L);
         int errno = Native.getLastError();
-        library.sigprocmask(SIG_SETMASK, previousSignals, null);
+        callFunction("sigprocmask", SIG_SETMASK, previousSignals, allSignals);
         Files.writeString(THREAD_NAME_FILE, threadName);
         if (pid < 0) {
             throw new IOException("clone has failed with errno " + errno);
@@ -74,15 +73,23 @@ final class AsyncTeardown {
     }
 
     /** Only this process has the pipe. Whichever end closes first sends SIGKILL to {@code pid}, the other's owner. */
-    private static boolean tryKillAtExit(CLibrary library, int pid) {
+    private static boolean tryKillAtExit(int pid) {
         int[] descriptors = new int[2];
-        boolean isArmed = library.pipe(descriptors) == 0;
+        boolean isArmed = callFunction("pipe", (Object) descriptors) == 0;
         for (int descriptor : descriptors) {
             isArmed = isArmed
-                    && library.fcntl(descriptor, F_SETOWN, pid) == 0
-                    && library.fcntl(descriptor, F_SETSIG, SIGKILL) == 0
-                    && library.fcntl(descriptor, F_SETFL, O_ASYNC) == 0;
+                    && callFunction("fcntl", descriptor, F_SETOWN, pid) == 0
+                    && callFunction("fcntl", descriptor, F_SETSIG, SIGKILL) == 0
+                    && callFunction("fcntl", descriptor, F_SETFL, O_ASYNC) == 0;
         }
         return isArmed;
+    }
+
+    private static int callFunction(String name, Object... arguments) {
+        return findFunction(name).invokeInt(arguments);
+    }
+
+    private static Function findFunction(String name) {
+        return NativeLibrary.getInstance("c").getFunction(name);
     }
 }

@@ -6,7 +6,6 @@ import com.sun.jna.Native;
 import com.sun.jna.Pointer;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** The functions of Linux's C library for which Java has no API. Their C names are in snake case. */
 interface CLibrary extends Library {
@@ -42,16 +41,4 @@ interface CLibrary extends Library {
     int shutdown(int descriptor, int direction);
 
     int ioctl(int descriptor, long request, int[] result);
-
-    int fcntl(int descriptor, int command, int argument);
-
-    int pipe(int[] descriptors);
-
-    int clone(Pointer function, Pointer stackEnd, int flags, @Nullable Pointer argument);
-
-    int kill(int pid, int signal);
-
-    int sigfillset(byte[] signals);
-
-    int sigprocmask(int operation, byte[] signals, byte @Nullable [] previousSignals);
 }
