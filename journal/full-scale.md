@@ -9,3 +9,40 @@ One machine cannot hold 250,000 subscribers' sockets and packets, and one edge r
 3. Does a window that ignores pauses end the refusals of [half-idle small machines](small-machines.md)?
 
 The smallest cluster that answers them has 4 partitions, 8 gateways, 24 edge relays, 8 hosts of members and 18 of subscribers, with publishers and inner relays on shared hosts.
+
+## Where the time goes
+
+Both columns are from before this series' changes. The limit is the same path without a product: a C skeleton with real syncs on 32 cores, and bare datagrams on small machines, measured earlier on other hosts.
+All times are in ms at the peak. A stage's cell is p50 / p99. For small machines it lists the median host, the one at the 90th percentile, and the last.
+
+| | 32 cores, 2,500 subscribers (3fda334c, 20 s, unchecked) | 82 small machines, 250,000 subscribers (b765b9f3, 60 s) |
+|---|---|---|
+| **The limit** | 1.5 / 2.5, no refusal; its sync 0.44 / 0.69 | p99 15 to 18 with moves, 20 to 46 without |
+| **A member's request** | 3.4 / infinite; 2.2% busy | p50 14, 17, 28; p99 infinite; 9.5% busy |
+| In and behind the gateway | 2.7 / 12 | 7.9 / 28, 17 / 180, 41 / 381 |
+| From the gateway to the partition and back | 2.4 / 7.9 | 6.8 / 22, 12 / 52, 12 / 52 |
+| Replication | 1.4 / 3.6 | 2.9 / 8.3, 9.2 / 27, 34 / 147 |
+| A backup's sync | 0.8 / 2.6 | 0.6 / 2.2, 0.7 / 3.9, 0.9 / 4.2 |
+| A book's age at the edge relay | 12 / 30 | 34 / 80, 42 / 137, 45 / 156 |
+| A healthy subscriber's staleness | | 343 / 1,826, 373 / 2,026, 377 / 2,138 |
+
+| Cores of the median host | User code | Kernel, mostly sending | Waiting for the disk | Stolen (on the last host) | Packets/s in, out |
+|---|---|---|---|---|---|
+| The one machine of 32 | 13.2 | 14.3 | | 0.03 | |
+| Members | 0.47 | 1.05 | under 0.1 | 0.15 (1.1) | 44,000, 48,000 |
+| Gateway | 0.60 | 1.30 | under 0.1 | 0.17 (1.2) | 66,000, 75,000 |
+| Primary | 0.78 | 1.22 | 0.34 | 0.20 (1.3) | 25,000, 30,000 |
+| Backup | 0.79 | 1.15 | 0.35 | 0.11 (0.4) | 23,000, 31,000 |
+| Edge relay | 0.78 | 1.21 | under 0.1 | 0.17 (1.9) | 47,000, 103,000 |
+| 14,286 subscribers | 1.34 | 1.98 | under 0.1 | 0.57 (0.6) | 128,000, 74,000 |
+
+The rest of each small machine's four cores was idle. Loops that poll count as computing. `benchmarks/surge-costs` and `benchmarks/hosts-report` print these figures.
+
+**Why the last were last.**
+
+- On 32 cores, threads waited 5.8 cores' worth for a CPU while 4.5 CPUs idled, and the sync took twice the limit's time beside 580 MB/s of writes.
+- On small machines the order path mostly waited. Only 7% of the counted refusals were for the deadline. The others counted as queues: in sockets (35%), behind the window (24%), before the primary (21%) and for the matcher (12%).
+  One of the two slowest gateways had lost 1.2 cores to the hypervisor. Two primaries and two gateways moved their work.
+- The subscribers' hosts were saturated, and each subscriber sent five packets a second. The one host with half as many had a staleness of 144 / 343 and caught up in 764 ms.
+
+The check found no loss and no false book in 70 million requests and 487 million books, against 11 of the 12 journals, but 994,970 late catch-ups. Digesting a journal took 130 to over 200 s.

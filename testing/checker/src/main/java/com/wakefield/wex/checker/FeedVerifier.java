@@ -15,6 +15,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /** Compares what subscribers saw of one symbol with the reference book, as a replay advances that book. */
 final class FeedVerifier {
@@ -26,6 +27,9 @@ final class FeedVerifier {
     private final Queue<CatchUp> catchUps = new PriorityQueue<>(Comparator.comparingLong(CatchUp::symbolSequence));
     private final Queue<CurrentPeriod> currentPeriods =
             new PriorityQueue<>(Comparator.comparingLong(CurrentPeriod::symbolSequence));
+
+    /** Of the current book, which many histories may have seen. */
+    private final Int2ObjectHashMap<Long> digestsByDepth = new Int2ObjectHashMap<>();
 
     /** The lowest symbol sequence at which there is anything to check. */
     private long nextSequence;
@@ -77,10 +81,11 @@ final class FeedVerifier {
     }
 
     private void checkBooks() {
+        digestsByDepth.clear();
         while (!cursors.isEmpty() && cursors.element().symbolSequence <= book.getSymbolSequence()) {
             GroupCursor cursor = cursors.remove();
             long[] deltas = cursor.group.sequenceDeltas();
-            cursor.digestSum += book.computeDigest(cursor.group.depth());
+            cursor.digestSum += digestsByDepth.computeIfAbsent(cursor.group.depth(), book::computeDigest);
             if (cursor.symbolSequence < book.getSymbolSequence()) {
                 addBookViolation(cursor.symbolSequence + " is from the middle of an input that ends at "
                         + book.getSymbolSequence());
