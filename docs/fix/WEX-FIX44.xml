@@ -322,6 +322,31 @@
       <field name="Side" required="N"/>
       <field name="TransactTime" required="N" use="ignored"/>
     </message>
+    <message name="OrderMassStatusRequest" msgtype="AF" msgcat="app" otherFields="ignored">
+      <field name="MassStatusReqID" required="Y"/>
+      <field name="MassStatusReqType" required="Y"/>
+      <field name="Symbol" required="N"/>
+      <field name="SymbolSfx" required="N"/>
+      <field name="Side" required="N"/>
+    </message>
+    <message name="SecurityListRequest" msgtype="x" msgcat="app" otherFields="ignored">
+      <field name="SecurityReqID" required="Y"/>
+      <field name="SecurityListRequestType" required="Y"/>
+      <field name="SubscriptionRequestType" required="N"/>
+    </message>
+    <message name="SecurityList" msgtype="y" msgcat="app" otherFields="ignored">
+      <field name="SecurityReqID" required="Y"/>
+      <field name="SecurityResponseID" required="Y"/>
+      <field name="SecurityRequestResult" required="Y"/>
+      <field name="LastFragment" required="Y"/>
+      <group name="NoRelatedSym" required="N">
+        <field name="Symbol" required="N"/>
+        <field name="ReferencePrice" required="N"/>
+        <field name="TickSize" required="N"/>
+        <field name="CollarBasisPoints" required="N"/>
+        <field name="LuldTier" required="N"/>
+      </group>
+    </message>
     <message name="ExecutionReport" msgtype="8" msgcat="app" otherFields="ignored">
       <field name="OrderID" required="Y"/>
       <field name="SecondaryOrderID" required="N"/>
@@ -329,6 +354,8 @@
       <field name="OrigClOrdID" required="N"/>
       <field name="SecondaryClOrdID" required="N"/>
       <field name="OrdStatusReqID" required="N"/>
+      <field name="MassStatusReqID" required="N"/>
+      <field name="LastRptRequested" required="N"/>
       <group name="NoContraBrokers" required="N">
         <field name="ContraBroker" required="N"/>
       </group>
@@ -763,6 +790,7 @@
     <field number="143" name="TargetLocationID" type="STRING"/>
     <field number="144" name="OnBehalfOfLocationID" type="STRING"/>
     <field number="145" name="DeliverToLocationID" type="STRING"/>
+    <field number="146" name="NoRelatedSym" type="NUMINGROUP"/>
     <field number="148" name="Headline" type="STRING"/>
     <field number="150" name="ExecType" type="CHAR">
       <value enum="0" description="NEW"/>
@@ -829,6 +857,7 @@
     <field number="247" name="UnderlyingRedemptionDate" type="LOCALMKTDATE"/>
     <field number="255" name="CreditRating" type="STRING"/>
     <field number="256" name="UnderlyingCreditRating" type="STRING"/>
+    <field number="263" name="SubscriptionRequestType" type="CHAR"/>
     <field number="305" name="UnderlyingSecurityIDSource" type="STRING"/>
     <field number="306" name="UnderlyingIssuer" type="STRING"/>
     <field number="307" name="UnderlyingSecurityDesc" type="STRING"/>
@@ -842,6 +871,8 @@
     <field number="316" name="UnderlyingStrikePrice" type="PRICE"/>
     <field number="317" name="UnderlyingOptAttribute" type="CHAR"/>
     <field number="318" name="UnderlyingCurrency" type="CURRENCY"/>
+    <field number="320" name="SecurityReqID" type="STRING"/>
+    <field number="322" name="SecurityResponseID" type="STRING"/>
     <field number="336" name="TradingSessionID" type="STRING"/>
     <field number="347" name="MessageEncoding" type="STRING"/>
     <field number="348" name="EncodedIssuerLen" type="LENGTH"/>
@@ -995,6 +1026,8 @@
     <field number="545" name="NestedPartySubID" type="STRING"/>
     <field number="553" name="Username" type="STRING"/>
     <field number="554" name="Password" type="STRING"/>
+    <field number="559" name="SecurityListRequestType" type="INT"/>
+    <field number="560" name="SecurityRequestResult" type="INT"/>
     <field number="581" name="AccountType" type="INT">
       <value enum="1" description="ACCOUNT_IS_CARRIED_ON_CUSTOMER_SIDE_OF_BOOKS"/>
       <value enum="2" description="ACCOUNT_IS_CARRIED_ON_NON_CUSTOMER_SIDE_OF_BOOKS"/>
@@ -1011,6 +1044,8 @@
       <value enum="4" description="ALL_OTHER"/>
     </field>
     <field number="583" name="ClOrdLinkID" type="STRING"/>
+    <field number="584" name="MassStatusReqID" type="STRING"/>
+    <field number="585" name="MassStatusReqType" type="INT"/>
     <field number="586" name="OrigOrdModTime" type="UTCTIMESTAMP"/>
     <field number="589" name="DayBookingInst" type="CHAR"/>
     <field number="590" name="BookingUnit" type="CHAR"/>
@@ -1098,7 +1133,9 @@
     <field number="887" name="NoUnderlyingStips" type="NUMINGROUP"/>
     <field number="888" name="UnderlyingStipType" type="STRING"/>
     <field number="889" name="UnderlyingStipValue" type="STRING"/>
+    <field number="893" name="LastFragment" type="BOOLEAN"/>
     <field number="898" name="MarginRatio" type="PERCENTAGE"/>
+    <field number="912" name="LastRptRequested" type="BOOLEAN"/>
     <field number="913" name="AgreementDesc" type="STRING"/>
     <field number="914" name="AgreementID" type="STRING"/>
     <field number="915" name="AgreementDate" type="LOCALMKTDATE"/>
@@ -1120,5 +1157,9 @@
     </field>
     <field number="5006" name="CancelOnDisconnectMs" type="INT"/>
     <field number="5007" name="ReportContraMember" type="BOOLEAN"/>
+    <field number="5008" name="ReferencePrice" type="PRICE"/>
+    <field number="5009" name="TickSize" type="PRICE"/>
+    <field number="5010" name="CollarBasisPoints" type="INT"/>
+    <field number="5011" name="LuldTier" type="INT"/>
   </fields>
 </fix>

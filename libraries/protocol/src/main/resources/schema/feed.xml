@@ -146,4 +146,18 @@
     <field name="checksum" id="1" type="int32" description="CRC-32C of the rest of the message."/>
     <field name="bookCount" id="2" type="uint8"/>
   </sbe:message>
+
+  <sbe:message name="DirectoryRequest" id="135" sinceVersion="4" description="Requests the next 256 listed symbols.">
+    <field name="afterSymbol" id="1" type="int64" description="In alphabetical order; 0 for the first."/>
+  </sbe:message>
+
+  <sbe:message name="DirectoryEntry" id="136" sinceVersion="4" description="One symbol's reference data.">
+    <field name="symbol" id="1" type="int64" description="0 if no symbol follows afterSymbol."/>
+    <field name="remainingCount" id="2" type="int32" description="The listed symbols after this one."/>
+    <field name="referencePrice" id="3" type="int32" description="The previous close, unless an operator has set it."/>
+    <field name="tickSize" id="4" type="int32" description="At the reference price."/>
+    <field name="collarBasisPoints" id="5" type="int32"/>
+    <field name="partition" id="6" type="uint16"/>
+    <field name="luldTier" id="7" type="uint8" description="0 without price bands."/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -174,6 +174,11 @@
     <field name="partition" id="7" type="uint16"/>
   </sbe:message>
 
+  <sbe:message name="FixListStepInput" id="229" sinceVersion="4"
+    description="Continues the answer to a session's oldest AF or x. For an x, the payload is DirectoryEntry frames.">
+    <field name="session" id="1" type="int32"/>
+  </sbe:message>
+
   <sbe:message name="FixRestoreInput" id="239" sinceVersion="4"
     description="An operator has continued a copy of the journal, which may lack committed entries."/>
 
@@ -204,6 +209,6 @@
     <field name="msgType" id="11" type="char"/>
     <field name="subtype" id="12" type="char" description="ExecType, CxlRejResponseTo or MassCancelRequestType."/>
     <field name="reason" id="13" type="uint8"/>
-    <field name="liquidity" id="14" type="uint8" description="In a mass cancel report, 1 if any refusal has tag 532."/>
+    <field name="liquidity" id="14" type="uint8" description="In a mass cancel report, 1 if any refusal has tag 532. In a status report or SecurityList, see ListFormatter.java."/>
   </sbe:message>
 </sbe:messageSchema>

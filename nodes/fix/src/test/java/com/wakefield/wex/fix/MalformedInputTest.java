@@ -10,6 +10,8 @@ class MalformedInputTest {
             "35=F|41=0",
             "35=q|530=1|55=ZETA",
             "35=H|54=1|55=ACME",
+            "35=AF|584=A|585=1|55=ACME",
+            "35=x|320=A|559=4",
             "35=1|112=test",
             "35=2|7=1|16=3",
             "35=4|123=Y|36=1",
@@ -18,7 +20,7 @@ class MalformedInputTest {
             "35=5");
     private static final List<Integer> TAGS = List.of(
             0, 7, 11, 16, 18, 34, 35, 36, 38, 40, 41, 43, 44, 49, 52, 54, 55, 59, 97, 108, 110, 112, 122, 123, 141, 530,
-            789, 790, 5005, 5006, -1);
+            263, 320, 559, 584, 585, 789, 790, 5005, 5006, -1);
     private static final List<String> VALUES = List.of(
             "",
             "0",

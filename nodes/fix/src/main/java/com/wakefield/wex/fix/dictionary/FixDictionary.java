@@ -10,6 +10,12 @@ import org.jspecify.annotations.Nullable;
 public final class FixDictionary {
     public static final FixDictionary INSTANCE = DictionaryParser.parseResource("WEX-FIX44.xml");
 
+    /** Stands for MsgType AF. It is the field separator, so no message has it. */
+    public static final char ORDER_MASS_STATUS_REQUEST = 1;
+
+    /** Stands for any other MsgType of several characters. */
+    public static final char OTHER_MSG_TYPE = 0;
+
     private static final int MAX_STANDARD_TAG = 956;
 
     /** Retired or never assigned. */
@@ -37,6 +43,14 @@ public final class FixDictionary {
             }
         }
         messages.forEach((msgType, message) -> messagesByType[msgType] = message);
+    }
+
+    /** Returns the character of {@code msgType}, or the one that stands for it. */
+    public static char encodeMsgType(CharSequence msgType) {
+        if (msgType.length() == 1) {
+            return msgType.charAt(0);
+        }
+        return "AF".contentEquals(msgType) ? ORDER_MASS_STATUS_REQUEST : OTHER_MSG_TYPE;
     }
 
     /** Returns a number above every tag of the dictionary. */

@@ -15,8 +15,7 @@ public final class Fields {
     /** The result of {@link #getDecimal} for a well-formed number that is negative, too large or too precise. */
     public static final int OUT_OF_RANGE = FieldValue.OUT_OF_RANGE;
 
-    /** The {@link #getMsgType} of a message whose MsgType has several characters. */
-    public static final char MULTI_CHARACTER_MSG_TYPE = 0;
+    
 
     private static final FixDictionary DICTIONARY = FixDictionary.INSTANCE;
     private static final int MAX_TAG_DIGITS = 9;
@@ -110,9 +109,9 @@ public final class Fields {
                 && !getValue(tag).containsNul();
     }
 
-    /** Returns the MsgType, or {@link #MULTI_CHARACTER_MSG_TYPE}. */
+    /** See {@link FixDictionary#encodeMsgType}. */
     public char getMsgType() {
-        return values[0].length() == 1 ? values[0].charAt(0) : MULTI_CHARACTER_MSG_TYPE;
+        return FixDictionary.encodeMsgType(values[0]);
     }
 
     public CharSequence getMsgTypeText() {

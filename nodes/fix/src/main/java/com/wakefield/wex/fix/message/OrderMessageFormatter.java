@@ -36,6 +36,10 @@ final class OrderMessageFormatter {
     }
 
     void addBody(FixOrderMessageDecoder stored, boolean includesContraMember) {
+        if (stored.msgType() == FIX44MsgTypes.SecurityList) {
+            ListFormatter.addSecurityListBody(writer, stored);
+            return;
+        }
         FixOrderDecoder order = stored.order();
         if (order.firstExchangeOrderId() == 0) {
             writer.addString(FIX44Tags.OrderID, NO_ORDER_ID);
@@ -50,7 +54,9 @@ final class OrderMessageFormatter {
         }
         boolean isStatus =
                 stored.msgType() == FIX44MsgTypes.ExecutionReport && stored.subtype() == ExecTypeValues.OrderStatus;
-        if (stored.origClOrdId(0) != 0) {
+        if (isStatus && stored.liquidity() != 0) {
+            ListFormatter.addMassStatusFields(writer, stored);
+        } else if (stored.origClOrdId(0) != 0) {
             int offset = stored.offset() + FixOrderMessageDecoder.origClOrdIdEncodingOffset();
             addIdentifier(isStatus ? FIX44Tags.OrdStatusReqID : FIX44Tags.OrigClOrdID, stored.buffer(), offset);
         }

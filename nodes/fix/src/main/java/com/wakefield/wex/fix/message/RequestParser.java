@@ -1,5 +1,7 @@
 package com.wakefield.wex.fix.message;
 
+import com.wakefield.wex.fix.dictionary.FixDictionary;
+
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.MassCancelRequestTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SideValues;
@@ -7,6 +9,9 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.TimeInForceValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.protocol.Booleans;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.MassStatusReqTypeValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SecurityListRequestTypeValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SubscriptionRequestTypeValues;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.OrderFlags;
@@ -39,7 +44,7 @@ public final class RequestParser {
     static final int PRICE_SCALE = 4;
 
     /** Stands in a reply for a symbol that cannot be listed. */
-    private static final long INVALID_SYMBOL = Symbols.encode("[N/A]");
+    public static final long INVALID_SYMBOL = Symbols.encode("[N/A]");
 
     private static final String ORDER_SIDES = "1256";
     private static final String STANDARD_SIDES = "123456789ABCDEFG";
@@ -70,8 +75,13 @@ public final class RequestParser {
                     FIX44MsgTypes.OrderCancelRequest,
                     FIX44MsgTypes.OrderMassCancelRequest,
                     FIX44MsgTypes.OrderStatusRequest -> true;
-            default -> false;
+            default -> isListRequest(msgType);
         };
+    }
+
+    /** Returns whether a request of {@code msgType} is answered with a list of orders or symbols. */
+    public static boolean isListRequest(char msgType) {
+        return msgType == FixDictionary.ORDER_MASS_STATUS_REQUEST || msgType == FIX44MsgTypes.SecurityListRequest;
     }
 
     /** Returns whether a request of {@code msgType} is a new order or a replace. */
@@ -97,6 +107,10 @@ public final class RequestParser {
                 .msgSeqNum(fields.getInteger(FIX44Tags.MsgSeqNum, 1, Long.MAX_VALUE));
         if (msgType == FIX44MsgTypes.OrderStatusRequest) {
             parseStatusRequest(fields);
+            return frame;
+        }
+        if (isListRequest(msgType)) {
+            parseListRequest(msgType, fields);
             return frame;
         }
         boolean possResend = fields.isSet(FIX44Tags.PossResend);
@@ -158,6 +172,40 @@ public final class RequestParser {
         }
         input.side((byte) fields.getChar(FIX44Tags.Side));
         request.symbol(readSymbol(fields));
+    }
+
+    private void parseListRequest(char msgType, Fields fields) {
+        if (msgType == FIX44MsgTypes.SecurityListRequest) {
+            input.putClOrdId(readIdentifier(fields, FIX44Tags.SecurityReqID), 0);
+            if (readEnumeration(fields, FIX44Tags.SecurityListRequestType) != SecurityListRequestTypeValues.AllSecurities) {
+                throw InvalidFieldException.forValue(FIX44Tags.SecurityListRequestType, "4");
+            }
+            if (fields.hasField(FIX44Tags.SubscriptionRequestType)
+                    && fields.getChar(FIX44Tags.SubscriptionRequestType) != SubscriptionRequestTypeValues.Snapshot) {
+                throw InvalidFieldException.forValue(FIX44Tags.SubscriptionRequestType, "0");
+            }
+            return;
+        }
+        input.putClOrdId(readIdentifier(fields, FIX44Tags.MassStatusReqID), 0);
+        if (fields.hasField(FIX44Tags.Side)) {
+            if (ORDER_SIDES.indexOf(fields.getChar(FIX44Tags.Side)) < 0) {
+                throw InvalidFieldException.forValue(FIX44Tags.Side, "1, 2, 5 or 6");
+            }
+            input.side((byte) fields.getChar(FIX44Tags.Side));
+        }
+        long symbol = switch (readEnumeration(fields, FIX44Tags.MassStatusReqType)) {
+            case MassStatusReqTypeValues.StatusForOrdersForASecurity -> readSymbol(fields);
+            case MassStatusReqTypeValues.StatusForAllOrders -> Symbols.ALL;
+            default -> throw InvalidFieldException.forValue(FIX44Tags.MassStatusReqType, "1 or 7");
+        };
+        request.symbol(symbol);
+        if (symbol != Symbols.ALL && !isListed.test(symbol)) {
+            refuse(Reason.UNKNOWN_SYMBOL, FIX44Tags.Symbol);
+        }
+    }
+
+    private static int readEnumeration(Fields fields, int tag) {
+        return (int) fields.getInteger(tag, 0, Integer.MAX_VALUE);
     }
 
     private void parseOrder(Action action, Fields fields) {

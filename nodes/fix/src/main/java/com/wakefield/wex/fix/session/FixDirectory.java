@@ -1,5 +1,7 @@
 package com.wakefield.wex.fix.session;
 
+import com.wakefield.wex.config.directory.SymbolDirectory;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -32,6 +34,7 @@ public final class FixDirectory {
     private final Map<String, MemberRules> rulesByMember;
     private final List<NodeConfig> gateways;
     private final Long2LongHashMap partitionsBySymbol = new Long2LongHashMap(NO_PARTITION);
+    private @Nullable SymbolDirectory symbolDirectory;
 
     public FixDirectory(ClusterConfig config, int shard) {
         this.config = config;
@@ -55,6 +58,13 @@ public final class FixDirectory {
 
     int getPartitionCount() {
         return config.getPartitionCount();
+    }
+
+    SymbolDirectory getSymbolDirectory() {
+        if (symbolDirectory == null) {
+            symbolDirectory = new SymbolDirectory(config.listings());
+        }
+        return symbolDirectory;
     }
 
     boolean isListed(long symbol) {

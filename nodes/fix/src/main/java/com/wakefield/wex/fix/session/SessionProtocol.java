@@ -322,7 +322,7 @@ final class SessionProtocol {
                     msgSeqNum,
                     fields,
                     BusinessRejectReasonValues.UnsupportedMessageType,
-                    "the supported application messages are D, F, G, H and q"));
+                    "the supported application messages are D, F, G, H, q, x and AF"));
         } else if (!account.protocol().isTrading()) {
             session.send(SessionMessages.createBusinessReject(
                     msgSeqNum, fields, BusinessRejectReasonValues.NotAuthorized, "a drop copy may not send requests"));

@@ -54,6 +54,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     private final AdmissionControl admission;
     private final FixCounters counters;
     private final BlockLoader blockLoader;
+    private final ListStepScheduler listSteps;
     private final Int2ObjectHashMap<ActiveSession> sessions = new Int2ObjectHashMap<>();
     private final Set<FixConnection> connections = new LinkedHashSet<>();
     private final UnauthenticatedConnections<FixConnection> unauthenticated =
@@ -90,6 +91,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
         this.directory = directory;
         this.counters = counters;
         this.blockLoader = blockLoader;
+        this.listSteps = new ListStepScheduler(loop, this);
         this.formatter = new MessageFormatter(loop.getClock());
         state.setListener(this);
         if (state.getDay().tradingDay() == 0) {
@@ -155,6 +157,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     @Override
     public void close() {
         state.setListener(FixState.NO_LISTENER);
+        listSteps.close();
         List.copyOf(connections).forEach(FixConnection::close);
         for (ActiveSession session : sessions.values()) {
             session.close();
@@ -215,6 +218,11 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
         if (active != null) {
             active.getLookups().schedule();
         }
+    }
+
+    @Override
+    public void onListRequest(SessionState session) {
+        listSteps.addSession(session);
     }
 
     @Override
@@ -319,6 +327,9 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     private void resumeSessions() {
         for (Account account : directory.getAccounts()) {
             SessionState session = state.findSession(account.session());
+            if (session != null) {
+                listSteps.addSession(session);
+            }
             if (session == null && directory.isInShard(account)) {
                 inputs.appendAccount(account, directory.getRules(account).getMemberId());
             } else if (session != null && session.getLoginNumber() > 0 && !sessions.containsKey(account.session())) {

@@ -1,5 +1,8 @@
 package com.wakefield.wex.fix.state;
 
+import com.wakefield.wex.fix.message.RequestParser;
+import com.wakefield.wex.protocol.codec.FixListStepInputDecoder;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -75,6 +78,9 @@ public final class FixState implements StateMachine {
         /** {@code session} has deferred an input until a {@link RefusedClOrdIdSearch}. */
         default void onDeferredInput(SessionState session) {}
 
+        /** {@code session} needs a FixListStepInput. */
+        default void onListRequest(SessionState session) {}
+
         /** A request has been answered with busy. */
         default void onBusyReply() {}
 
@@ -96,6 +102,7 @@ public final class FixState implements StateMachine {
     private final ReportProcessor reports = new ReportProcessor(this, outbox, requests);
     private final HeldCancelProcessor heldCancels = new HeldCancelProcessor(this, requests);
     private final LookupProcessor lookups = new LookupProcessor(this, requests);
+    private final ListProcessor lists = new ListProcessor(outbox);
     private final InputHandler inputHandler = this::onInput;
     private final Frame inputFrame = new Frame();
     private final Frame payloadFrame = new Frame();
@@ -257,6 +264,7 @@ public final class FixState implements StateMachine {
                 FixLookupInputDecoder result = input.decode(new FixLookupInputDecoder());
                 lookups.onLookup(selectSession(result.session()), result);
             }
+            case FixListStepInputDecoder.TEMPLATE_ID -> onListStep(input);
             case FixRouteInputDecoder.TEMPLATE_ID -> onRoute(input.decode(new FixRouteInputDecoder()));
             case FixSessionInputDecoder.TEMPLATE_ID -> onSessionInput(input);
             case FixLinkInputDecoder.TEMPLATE_ID -> onLink(input.decode(new FixLinkInputDecoder()));
@@ -308,8 +316,19 @@ public final class FixState implements StateMachine {
         SessionState session = selectSession(input.decode(requestInput).session());
         listener.onRequestInput();
         session.nextInboundSeqNum = requestInput.msgSeqNum() + 1;
-        if (!lookups.tryDefer(session, input)) {
+        if (RequestParser.isListRequest((char) requestInput.msgType())) {
+            session.getListRequests().inputs.add(input);
+            listener.onListRequest(session);
+        } else if (!lookups.tryDefer(session, input)) {
             requests.onRequest(session, requestInput);
+        }
+    }
+
+    private void onListStep(Frame input) {
+        SessionState session = selectSession(input.decode(new FixListStepInputDecoder()).session());
+        lists.runStep(session, input);
+        if (!session.getListRequests().isEmpty()) {
+            listener.onListRequest(session);
         }
     }
 

@@ -1,5 +1,7 @@
 package com.wakefield.wex.fix.state;
 
+import java.util.function.LongConsumer;
+
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -96,6 +98,25 @@ final class LongTable {
         }
         arena.putLong(getSlot(page, gapIndex), EMPTY);
         changeKeyCount(page, -1);
+    }
+
+    /**
+     * Passes the keys of the page at {@code cursor}, which is 0 at first, and returns the next cursor, or 0 after the
+     * last page. Pages only split, so a key that stays in the table between the calls is passed exactly once.
+     */
+    long scanPage(long cursor, LongConsumer keyConsumer) {
+        if (directory.length == 0) {
+            return 0;
+        }
+        long page = getPage(cursor);
+        for (int index = 0; index < SLOTS_PER_PAGE; index++) {
+            long key = arena.getLong(getSlot(page, index));
+            if (key != EMPTY) {
+                keyConsumer.accept(key);
+            }
+        }
+        long depth = arena.getLong(page + DEPTH_OFFSET);
+        return depth == 0 ? 0 : cursor + (1L << (Long.SIZE - depth));
     }
 
     long[] listSortedKeys() {

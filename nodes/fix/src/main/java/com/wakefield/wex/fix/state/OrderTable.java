@@ -1,5 +1,7 @@
 package com.wakefield.wex.fix.state;
 
+import java.util.function.LongConsumer;
+
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -123,6 +125,16 @@ final class OrderTable {
                 action.accept(found);
             }
         }
+    }
+
+    /** Passes the first IDs of some open and closed orders; see {@link LongTable#scanPage}. */
+    long scanFirstOrderIds(long cursor, LongConsumer consumer) {
+        // The negative keys are those of the SideIndex.
+        return addressesByFirstOrderId.scanPage(cursor, key -> {
+            if (key > 0) {
+                consumer.accept(key);
+            }
+        });
     }
 
     /** Adds {@code closedOrder} to the closed orders, unless it is one. Past the limit, the oldest is removed. */

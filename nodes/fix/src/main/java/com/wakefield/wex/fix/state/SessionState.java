@@ -74,6 +74,7 @@ public final class SessionState {
     private final long hashSeed;
     private final Identity identity;
     private final MessageStore messageStore;
+    private final ListRequests listRequests = new ListRequests();
     // A trading session has only its own table. A drop copy has one for each native session that it follows.
     private final Int2ObjectHashMap<OrderTable> ordersBySession = new Int2ObjectHashMap<>();
 
@@ -110,6 +111,10 @@ public final class SessionState {
 
     public MessageStore getMessageStore() {
         return messageStore;
+    }
+
+    public ListRequests getListRequests() {
+        return listRequests;
     }
 
     /** Returns the routes of the session's requests, in the order of their numbers from 1. */
@@ -155,7 +160,7 @@ public final class SessionState {
     }
 
     public int getPendingRequestCount() {
-        return pendingRequests.size() + deferredInputs.size();
+        return pendingRequests.size() + deferredInputs.size() + listRequests.inputs.size();
     }
 
     public boolean hasDeferredInputs() {
@@ -311,6 +316,7 @@ public final class SessionState {
         sideCancels.writeTo(output);
         unsentCancels.writeTo(output);
         deferredInputs.writeTo(output);
+        listRequests.writeTo(output);
         output.writeInt(missedNews.size());
         for (String text : missedNews) {
             output.writeUTF(text);
@@ -354,6 +360,7 @@ public final class SessionState {
         sideCancels.readFrom(input);
         unsentCancels.readFrom(input);
         deferredInputs.readFrom(input);
+        listRequests.readFrom(input);
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             missedNews.add(input.readUTF());
         }
