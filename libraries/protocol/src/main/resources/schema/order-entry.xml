@@ -196,4 +196,15 @@
     description="From a gateway that cannot keep up with a native login whose requests state deadlines. Valid for 100 ms.">
     <field name="requestsPerSecond" id="1" type="int32" description="Cancels included. 0 ends the limit."/>
   </sbe:message>
+
+  <sbe:message name="OpenOrder" id="178" sinceVersion="4" description="A resting order, in the payload of a list.">
+    <field name="firstOrderId" id="1" type="int64"/>
+    <field name="orderId" id="2" type="int64"/>
+    <field name="exchangeOrderId" id="3" type="int64"/>
+    <field name="symbol" id="4" type="int64"/>
+    <field name="price" id="5" type="int32" description="0 in a market order that waits for an auction."/>
+    <field name="leavesQuantity" id="6" type="int32"/>
+    <field name="session" id="7" type="int32"/>
+    <field name="side" id="8" type="Side"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -76,6 +76,18 @@ export class Cluster {
     return groups.map((group) => nodes.filter((node) => node.config.group === group));
   }
 
+  /**
+   * @param {string} gauge
+   * @returns {Map<string, number>} the total over all nodes, by label
+   */
+  sumSeries(gauge) {
+    const totals = new Map();
+    for (const [label, value] of [...this.nodesByName.values()].flatMap((node) => node.getSeries(gauge))) {
+      totals.set(label, (totals.get(label) ?? 0) + value);
+    }
+    return totals;
+  }
+
   /** @returns {ClusterNode[]} one ready publisher for each partition that has one */
   getCurrentPublishers() {
     return this.getGroups("publisher").flatMap((nodes) => nodes.find((node) => node.isReady()) ?? []);

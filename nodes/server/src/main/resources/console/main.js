@@ -5,6 +5,7 @@ import { getNowMs, setTimeZone, synchronizeClock } from "./clock.js";
 import { Cluster } from "./cluster.js";
 import { createConnectionWarning, findOtherConsoles } from "./connection-warning.js";
 import { getContentWidth, getElement, renderContent } from "./dom.js";
+import { createHotMembers } from "./members.js";
 import { createNodeTable } from "./node-table.js";
 import { createGateways, createReplicaSets } from "./order-path.js";
 import { createCharts, createFigures, extendHistory } from "./overview.js";
@@ -139,6 +140,7 @@ function renderPage() {
   renderDrawings();
   renderContent("halted-symbols", createHaltedSymbols(cluster));
   renderContent("hot-symbols", createHotSymbols(cluster));
+  renderContent("hot-members", createHotMembers(cluster));
   renderContent("book", bookPanel.createContent(cluster));
   if (renderedEventCount !== cluster.dayEvents.getCount()) {
     renderedEventCount = cluster.dayEvents.getCount();

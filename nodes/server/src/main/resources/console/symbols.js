@@ -15,8 +15,13 @@ export function createHotSymbols(cluster) {
   const rates = new Map(
     cluster.getCurrentPublishers().flatMap((node) => node.getSeries("hot_symbol_events_per_second")),
   );
-  const maxRate = Math.max(1, ...rates.values());
-  const ranking = [...rates].sort(([, left], [, right]) => right - left).map(([symbol]) => symbol);
+  const messageRates = cluster.sumSeries("hot_symbol_messages_per_second");
+  // A flood of refused orders has no events.
+  const loads = new Map(
+    [...rates, ...messageRates].map(([symbol, rate]) => [symbol, Math.max(rate, rates.get(symbol) ?? 0)]),
+  );
+  const maxLoad = Math.max(1, ...loads.values());
+  const ranking = [...loads].sort(([, left], [, right]) => right - left).map(([symbol]) => symbol);
   return pinActiveRows("hot-symbols", ranking)
     .slice(0, HOT_SYMBOL_COUNT)
     .map((symbol) =>
@@ -24,8 +29,9 @@ export function createHotSymbols(cluster) {
         symbol,
         "hot-symbol",
         createElement("span", { class: "name" }, symbol),
-        createElement("progress", { class: "blue", value: rates.get(symbol) ?? 0, max: maxRate }),
+        createElement("progress", { class: "blue", value: loads.get(symbol) ?? 0, max: maxLoad }),
         createElement("span", {}, formatCount(rates.get(symbol))),
+        createElement("span", {}, formatCount(messageRates.get(symbol))),
       ),
     );
 }

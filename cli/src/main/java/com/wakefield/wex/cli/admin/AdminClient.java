@@ -112,7 +112,7 @@ public final class AdminClient implements AutoCloseable {
         configClient.requireLocalDay();
     }
 
-    Credentials getOperator() {
+    public Credentials getOperator() {
         return operator;
     }
 

@@ -1,5 +1,8 @@
 package com.wakefield.wex.cli.admin;
 
+import com.wakefield.wex.cli.admin.inquiry.ExportTradesCommand;
+import com.wakefield.wex.cli.admin.inquiry.FindOrderCommand;
+import com.wakefield.wex.cli.admin.inquiry.OrdersCommand;
 import com.wakefield.wex.cli.backup.BackupCommand;
 import com.wakefield.wex.cli.maintenance.AddNodeCommand;
 import com.wakefield.wex.cli.maintenance.DrainCommand;
@@ -27,7 +30,10 @@ import picocli.CommandLine.Command;
             MarketCommands.Halt.class,
             MarketCommands.Resume.class,
             MarketCommands.KillSwitch.class,
+            OrdersCommand.class,
+            FindOrderCommand.class,
             CancelOrderCommand.class,
+            ExportTradesCommand.class,
             BreakTradeCommand.class,
             SymbolCommands.ListSymbol.class,
             SymbolCommands.RenameSymbol.class,

@@ -49,7 +49,7 @@ public abstract class AdminSubcommand implements Callable<Integer> {
             paramLabel = "DAY",
             converter = TradingDayConverter.class,
             description =
-                    "The trading day that the command is for (default: that of D). On another, it changes nothing.")
+                    "The trading day that the command is for (default: that of D). On another, it changes nothing, but may read an earlier one.")
     private @Nullable Integer tradingDay;
 
     @Option(
@@ -63,7 +63,8 @@ public abstract class AdminSubcommand implements Callable<Integer> {
 
     @Override
     public final Integer call() throws IOException, InterruptedException {
-        if (PastDays.isPastDay(directoryOption.getPath()) && runOnPastDay(directoryOption.getPath())) {
+        Path dayDirectory = selectDayDirectory();
+        if (PastDays.isPastDay(dayDirectory) && runOnPastDay(dayDirectory)) {
             return 0;
         }
         ConfigVersion version = new ConfigStore(directoryOption.getPath()).loadPublishedVersion();
@@ -92,7 +93,7 @@ public abstract class AdminSubcommand implements Callable<Integer> {
     protected abstract void runCommand(AdminClient client) throws IOException, InterruptedException;
 
     /** Does the command's work on the read-only directory of an earlier day, or returns false if it has none there. */
-    protected boolean runOnPastDay(Path directory) {
+    protected boolean runOnPastDay(Path directory) throws IOException {
         return false;
     }
 
@@ -180,6 +181,17 @@ public abstract class AdminSubcommand implements Callable<Integer> {
             printProgress("warning: these nodes get the change only once they can read it from the replicas: "
                     + publication.nodes().describeFailures());
         }
+    }
+
+    /** Returns the directory of the earlier day that {@code --day} names, or else D. */
+    private Path selectDayDirectory() {
+        Path path = directoryOption.getPath();
+        if (tradingDay == null) {
+            return path;
+        }
+        ClusterDirectory directory = directoryOption.openDirectory();
+        Path dayPath = directory.getPastDayDirectory(tradingDay);
+        return directory.readDay().tradingDay() != tradingDay && ClusterDirectory.exists(dayPath) ? dayPath : path;
     }
 
     private static Set<Credentials> listCredentials(ClusterConfig config) {

@@ -81,10 +81,7 @@ final class CancelOrderCommand extends AdminSubcommand {
         if (symbol == null) {
             journalCancel(client, OperatorCancel.forMember(memberId, Symbols.ALL), index -> true);
         } else {
-            Listing listing = config.listings().stream()
-                    .filter(candidate -> candidate.symbol().equals(symbol))
-                    .findAny()
-                    .orElseThrow(() -> SymbolScope.createUnknownSymbolError(symbol));
+            Listing listing = SymbolScope.findListing(config, symbol);
             journalCancel(
                     client,
                     OperatorCancel.forMember(memberId, Symbols.encode(symbol)),

@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -95,6 +96,9 @@ final class NextDayCommand extends TopologyCommand {
                     "Removes partitions whose publishers are all down. Their ITCH sessions get no End of Session.")
     private boolean discardsItchSessions;
 
+    @Mixin
+    private PinOptions pins = new PinOptions();
+
     @Override
     protected boolean acceptsLaterDay() {
         return true;
@@ -121,6 +125,10 @@ final class NextDayCommand extends TopologyCommand {
                     "trading day " + config.tradingDay() + " has already started, with " + config.getPartitionCount()
                             + " partitions and " + config.getFixShardCount() + " FIX shards; DAY must be later");
         }
+        if (!pins.applyPins(config, config.getPartitionCount()).equals(config.listings())) {
+            throw new IllegalArgumentException(
+                    "trading day " + config.tradingDay() + " has already started, with other pins; DAY must be later");
+        }
         waitForNodes(client, readyNodes, findAddedNodes(client));
         journalCommands(client, List.of());
     }
@@ -136,6 +144,7 @@ final class NextDayCommand extends TopologyCommand {
     private void publishDay(AdminClient client, List<NodeConfig> runningNodes) throws IOException {
         // Fails on bad options before the export, which can take minutes.
         planNodes(client.getConfig());
+        pins.applyPins(client.getConfig(), getPartitionCount(client.getConfig()));
         if (deliveryTimeoutSeconds < 0) {
             throw new IllegalArgumentException("--delivery-timeout " + deliveryTimeoutSeconds + " is negative");
         }
@@ -171,7 +180,7 @@ final class NextDayCommand extends TopologyCommand {
             ClusterConfig config = draft.loadConfig();
             NextDayPlan plan = new NextDayPlan(config, statuses.values());
             SymbolsFile.write(
-                    draft.path().resolve(SymbolsFile.NAME), plan.rebalanceListings(getPartitionCount(config)));
+                    draft.path().resolve(SymbolsFile.NAME), plan.rebalanceListings(getPartitionCount(config), pins));
             StartOfDayFile.write(
                     draft.path().resolve(StartOfDayFile.NAME),
                     plan.listStartOfDayCommands(findFirstRecoveryNumber(client)));

@@ -8,7 +8,6 @@ import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.Listings;
 import com.wakefield.wex.config.MarketCommand;
 import com.wakefield.wex.config.MarketCommand.Action;
-import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.RenamedSymbolsFile.Rename;
 import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
 import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
@@ -33,7 +32,7 @@ record NextDayPlan(ClusterConfig config, Collection<PartitionStatus> statuses) {
     private static final MathContext WEIGHT_PRECISION = new MathContext(4);
 
     /** Returns the listings with their measured share of the load, and their last price as the reference price. */
-    List<Listing> rebalanceListings(int partitionCount) {
+    List<Listing> rebalanceListings(int partitionCount, PinOptions pins) {
         // Earlier releases could list a symbol in two partitions.
         Map<Long, SymbolStatus> statusesBySymbol = statuses.stream()
                 .flatMap(status -> status.symbols().stream())
@@ -50,18 +49,13 @@ record NextDayPlan(ClusterConfig config, Collection<PartitionStatus> statuses) {
                         .mapToLong(SymbolStatus::eventCount)
                         .sum();
         List<Listing> listings = new ArrayList<>();
-        for (Listing listing : config.listings()) {
+        for (Listing listing : pins.applyPins(config, partitionCount)) {
             long symbol = Symbols.encode(listing.symbol());
             SymbolStatus status = statusesBySymbol.get(symbol);
             double eventCount =
                     (status == null ? 0 : status.eventCount()) + priorEventCount * listing.weight() / oldTotalWeight;
-            listings.add(new Listing(
-                    listing.symbol(),
-                    getClosingPrice(listing, status),
-                    new BigDecimal(eventCount / totalEventCount, WEIGHT_PRECISION).doubleValue(),
-                    NodeConfig.NO_PARTITION,
-                    listing.collarBasisPoints(),
-                    listing.luldTier()));
+            listings.add(listing.withReferencePrice(getClosingPrice(listing, status))
+                    .withWeight(new BigDecimal(eventCount / totalEventCount, WEIGHT_PRECISION).doubleValue()));
         }
         return Listings.assignPartitions(listings, partitionCount);
     }

@@ -26,7 +26,7 @@ import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** One partition's rows of trades.csv. */
-final class PartitionTrades implements ReportListener {
+public final class PartitionTrades implements ReportListener {
     private static final String HEADER = "time,match_id,symbol,symbol_sequence,price,quantity,aggressor_side,"
             + "buy_member,buy_session,buy_order_id,buy_exchange_order_id,"
             + "sell_member,sell_session,sell_order_id,sell_exchange_order_id";
@@ -68,7 +68,7 @@ final class PartitionTrades implements ReportListener {
     }
 
     /** Passes {@code listener} at least the fills and breaks of the partition of {@code replica}, in their order. */
-    static void readReports(
+    public static void readReports(
             ClusterConfig config,
             NodeConfig replica,
             PartitionStatus status,

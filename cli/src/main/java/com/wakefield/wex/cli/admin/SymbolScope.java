@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Some symbols, or the market. The market needs its own option, so that an empty shell variable cannot halt it. */
-final class SymbolScope {
+public final class SymbolScope {
     @Parameters(paramLabel = "SYMBOL", arity = "1..*")
     private List<String> symbols = new ArrayList<>();
 
@@ -68,6 +68,14 @@ final class SymbolScope {
             throw createUnknownSymbolError(symbol);
         });
         return listing -> market || symbols.contains(listing.symbol());
+    }
+
+    /** Throws an IllegalArgumentException if {@code symbol} is not listed. */
+    public static Listing findListing(ClusterConfig config, String symbol) {
+        return config.listings().stream()
+                .filter(listing -> listing.symbol().equals(symbol))
+                .findAny()
+                .orElseThrow(() -> createUnknownSymbolError(symbol));
     }
 
     static IllegalArgumentException createUnknownSymbolError(String symbol) {

@@ -1,6 +1,7 @@
 package com.wakefield.wex.cli.order;
 
 import com.wakefield.wex.config.ClusterDirectory;
+import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.partition.stored.StoredPartition;
 import com.wakefield.wex.protocol.ReportListener;
@@ -10,13 +11,14 @@ import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.replication.log.LogVerifier;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.system.FileSystemDisk;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.agrona.collections.Long2LongHashMap;
 
 /** Reads the reports of an earlier day, which no node serves, from the data directories that this host has kept. */
-final class PastDayReports {
+public final class PastDayReports {
     private PastDayReports() {}
 
     /** Passes on the reports of each partition that has a complete journal here, and then throws if one has none. */
@@ -69,9 +71,19 @@ final class PastDayReports {
     }
 
     private static List<Disk> listDirectories(ClusterDirectory directory, int partition) {
-        return directory.findLocalReplicas().stream()
-                .filter(replica -> replica.partition() == partition)
-                .<Disk>map(replica -> new FileSystemDisk(directory.getDataDirectory(replica)))
+        return listDirectories(
+                directory,
+                directory.findLocalReplicas().stream()
+                        .filter(replica -> replica.partition() == partition)
+                        .toList());
+    }
+
+    /** Returns the data directories that this host has of {@code nodes} for the day of {@code directory}. */
+    public static List<Disk> listDirectories(ClusterDirectory directory, List<NodeConfig> nodes) {
+        return nodes.stream()
+                .map(directory::getDataDirectory)
+                .filter(Files::isDirectory)
+                .<Disk>map(FileSystemDisk::new)
                 .filter(disk -> IdentityFile.read(disk)
                         .filter(identity -> identity.day().precedes(directory.readDay()))
                         .isEmpty())

@@ -56,6 +56,16 @@ public final class CsvWriter implements AutoCloseable {
         }
     }
 
+    /** Like {@link #commit}, for a file whose older content can be produced again. */
+    public void commitAndDiscardOldFile() {
+        flushText();
+        try {
+            target.commit();
+        } catch (IOException e) {
+            throw createWriteException(e);
+        }
+    }
+
     /** Discards the rows unless they are committed. */
     @Override
     public void close() {

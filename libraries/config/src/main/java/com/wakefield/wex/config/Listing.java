@@ -9,9 +9,23 @@ import com.wakefield.wex.protocol.Prices;
  * @param weight the symbol's expected share of the load, relative to the other listings
  * @param collarBasisPoints how far through the last or reference price an order may be priced; 0 for no collar
  * @param luldTier the limit up-limit down tier, 1 or 2; 0 for no price bands
+ * @param pinned whether the symbol stays in its partition when the others are rebalanced
  */
 public record Listing(
-        String symbol, int referencePrice, double weight, int partition, int collarBasisPoints, int luldTier) {
+        String symbol,
+        int referencePrice,
+        double weight,
+        int partition,
+        int collarBasisPoints,
+        int luldTier,
+        boolean pinned) {
+
+    /** Creates a listing that is not pinned. */
+    public Listing(
+            String symbol, int referencePrice, double weight, int partition, int collarBasisPoints, int luldTier) {
+        this(symbol, referencePrice, weight, partition, collarBasisPoints, luldTier, false);
+    }
+
     /** Creates a listing without a collar or bands. */
     public Listing(String symbol, int referencePrice, double weight, int partition) {
         this(symbol, referencePrice, weight, partition, 0, 0);
@@ -23,22 +37,30 @@ public record Listing(
     }
 
     public Listing withSymbol(String newSymbol) {
-        return new Listing(newSymbol, referencePrice, weight, partition, collarBasisPoints, luldTier);
+        return new Listing(newSymbol, referencePrice, weight, partition, collarBasisPoints, luldTier, pinned);
     }
 
     public Listing withReferencePrice(int price) {
-        return new Listing(symbol, price, weight, partition, collarBasisPoints, luldTier);
+        return new Listing(symbol, price, weight, partition, collarBasisPoints, luldTier, pinned);
     }
 
     public Listing withCollar(int basisPoints) {
-        return new Listing(symbol, referencePrice, weight, partition, basisPoints, luldTier);
+        return new Listing(symbol, referencePrice, weight, partition, basisPoints, luldTier, pinned);
     }
 
     public Listing withLuldTier(int tier) {
-        return new Listing(symbol, referencePrice, weight, partition, collarBasisPoints, tier);
+        return new Listing(symbol, referencePrice, weight, partition, collarBasisPoints, tier, pinned);
+    }
+
+    public Listing withWeight(double newWeight) {
+        return new Listing(symbol, referencePrice, newWeight, partition, collarBasisPoints, luldTier, pinned);
+    }
+
+    public Listing withPinned(boolean isPinned) {
+        return new Listing(symbol, referencePrice, weight, partition, collarBasisPoints, luldTier, isPinned);
     }
 
     public Listing withPartition(int newPartition) {
-        return new Listing(symbol, referencePrice, weight, newPartition, collarBasisPoints, luldTier);
+        return new Listing(symbol, referencePrice, weight, newPartition, collarBasisPoints, luldTier, pinned);
     }
 }

@@ -6,6 +6,7 @@ import com.wakefield.wex.protocol.Prices;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -49,13 +50,24 @@ public final class Listings {
         return listings;
     }
 
-    /** Returns {@code listings} in the same order, each assigned, heaviest first, to the lightest partition so far. */
+    /**
+     * Returns {@code listings} in the same order. Each that is not pinned is assigned, heaviest first, to the lightest
+     * partition so far.
+     */
     public static List<Listing> assignPartitions(List<Listing> listings, int partitionCount) {
         PriorityQueue<PartitionLoad> loads = new PriorityQueue<>(comparingDouble(PartitionLoad::weight)
                 .thenComparingInt(PartitionLoad::symbolCount)
                 .thenComparingInt(PartitionLoad::partition));
-        IntStream.range(0, partitionCount).forEach(partition -> loads.add(new PartitionLoad(partition, 0, 0)));
+        List<Listing> pinnedListings = listings.stream().filter(Listing::pinned).toList();
+        IntStream.range(0, partitionCount).forEach(partition -> {
+            double[] weights = pinnedListings.stream()
+                    .filter(listing -> listing.partition() == partition)
+                    .mapToDouble(Listing::weight)
+                    .toArray();
+            loads.add(new PartitionLoad(partition, Arrays.stream(weights).sum(), weights.length));
+        });
         List<Integer> indexesByWeight = IntStream.range(0, listings.size())
+                .filter(index -> !listings.get(index).pinned())
                 .boxed()
                 .sorted(comparingDouble(index -> -listings.get(index).weight()))
                 .toList();

@@ -13,7 +13,7 @@ import org.apache.commons.csv.CSVFormat;
 
 /**
  * symbols.csv: {@code symbol,reference_price}, optionally {@code weight}, {@code collar_percent} and {@code luld_tier},
- * and in a cluster also {@code partition}.
+ * and in a cluster also {@code partition} and {@code pinned}.
  */
 public final class SymbolsFile {
     public static final String NAME = "symbols.csv";
@@ -45,9 +45,11 @@ public final class SymbolsFile {
     public static void write(Path file, List<Listing> listings) {
         boolean assigned = listings.stream().anyMatch(listing -> listing.partition() != NodeConfig.NO_PARTITION);
         boolean hasCollars = listings.stream().anyMatch(listing -> listing.collarBasisPoints() != 0);
+        boolean hasPins = listings.stream().anyMatch(Listing::pinned);
         boolean hasTiers = listings.stream().anyMatch(listing -> listing.luldTier() != 0);
         StringBuilder text = new StringBuilder("symbol,reference_price,weight")
                 .append(assigned ? ",partition" : "")
+                .append(hasPins ? ",pinned" : "")
                 .append(hasCollars ? ",collar_percent" : "")
                 .append(hasTiers ? ",luld_tier\n" : "\n");
         for (Listing listing : listings) {
@@ -55,6 +57,7 @@ public final class SymbolsFile {
                     BigDecimal.valueOf(listing.weight()).stripTrailingZeros().toPlainString();
             text.append(CSVFormat.DEFAULT.format(listing.symbol(), Prices.format(listing.referencePrice()), weight))
                     .append(assigned ? "," + listing.partition() : "")
+                    .append(hasPins ? "," + listing.pinned() : "")
                     .append(hasCollars ? "," + BigDecimal.valueOf(listing.collarBasisPoints(), 2) : "")
                     .append(hasTiers ? "," + listing.luldTier() + "\n" : "\n");
         }
@@ -99,12 +102,13 @@ public final class SymbolsFile {
     }
 
     private static List<Listing> readRows(Path file, CsvReader csv, IntSupplier partitionReader) {
-        csv.rejectMisspelledColumns(List.of("weight", "collar_percent", "luld_tier"));
+        csv.rejectMisspelledColumns(List.of("weight", "collar_percent", "luld_tier", "pinned"));
         int symbolColumn = csv.findColumn("symbol");
         int priceColumn = csv.findColumn("reference_price");
         int weightColumn = csv.findColumn("weight");
         int collarColumn = csv.findColumn("collar_percent");
         int tierColumn = csv.findColumn("luld_tier");
+        int pinnedColumn = csv.findColumn("pinned");
         List<Listing> listings = new ArrayList<>();
         while (csv.nextRow()) {
             String symbol = csv.parseValue(symbolColumn, SymbolsFile::parseSymbol);
@@ -114,12 +118,23 @@ public final class SymbolsFile {
                     weightColumn == CsvReader.NO_COLUMN ? 1 : csv.parseValue(weightColumn, SymbolsFile::parseWeight);
             int collar = csv.isEmpty(collarColumn) ? 0 : csv.parseValue(collarColumn, SymbolsFile::parseCollarPercent);
             int tier = csv.isEmpty(tierColumn) ? 0 : csv.parseValue(tierColumn, SymbolsFile::parseLuldTier);
-            listings.add(new Listing(symbol, price, weight, partitionReader.getAsInt(), collar, tier));
+            int partition = partitionReader.getAsInt();
+            boolean isPinned = partition != NodeConfig.NO_PARTITION
+                    && !csv.isEmpty(pinnedColumn)
+                    && csv.parseValue(pinnedColumn, SymbolsFile::parsePinned);
+            listings.add(new Listing(symbol, price, weight, partition, collar, tier, isPinned));
         }
         if (listings.stream().noneMatch(listing -> listing.weight() > 0)) {
             throw new InputException(file, "expected at least one symbol with a weight above 0");
         }
         return listings;
+    }
+
+    private static boolean parsePinned(String text) {
+        if (!text.matches("(?i)true|false")) {
+            throw new IllegalArgumentException("'" + text + "' must be true or false");
+        }
+        return Boolean.parseBoolean(text);
     }
 
     /** The rule on the first character keeps a spreadsheet from reading an exported symbol as a formula. */

@@ -27,4 +27,14 @@ class ListingsTest {
                 .hasSize(16)
                 .allSatisfy(weight -> assertThat(weight).isCloseTo(1.0 / 16, within(0.0002)));
     }
+
+    @Test
+    void shouldBalanceTheOtherSymbolsAroundAPinnedOne() {
+        List<Listing> listings = List.of(
+                new Listing("HOT", 1, 3, 0).withPinned(true), new Listing("B", 1, 4, 0), new Listing("C", 1, 1, 1));
+
+        assertThat(Listings.assignPartitions(listings, 2))
+                .extracting(Listing::partition)
+                .containsExactly(0, 1, 0);
+    }
 }

@@ -31,6 +31,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.agrona.BitUtil;
 import org.agrona.collections.LongArrayList;
@@ -193,6 +194,19 @@ public final class MarketState implements AutoCloseable {
     public void setGracePeriodMs(Session session, int gracePeriodMs) {
         session.gracePeriodMs = gracePeriodMs;
         cancelOnDisconnectSessions.set(session.id, gracePeriodMs != CancelOnDisconnect.OFF);
+    }
+
+    /** Passes on the address of each record in use among {@code maxCount}, and returns the next index or -1. */
+    public int scanRecords(int startIndex, int maxCount, LongConsumer orderVisitor) {
+        int recordCount = orders.getHighestHandle();
+        int endIndex = (int) Math.min(recordCount, (long) startIndex + maxCount);
+        for (int index = startIndex; index < endIndex; index++) {
+            long order = orders.getAddress(index + 1);
+            if (Order.getOpenQuantity(order) > 0) {
+                orderVisitor.accept(order);
+            }
+        }
+        return endIndex >= recordCount ? -1 : endIndex;
     }
 
     public void addUnfinishedMassCancel(MassCancel massCancel) {

@@ -6,6 +6,7 @@ import com.wakefield.wex.matching.book.Order;
 import com.wakefield.wex.matching.book.OrderExtensions;
 import com.wakefield.wex.matching.book.OrderIndex;
 import com.wakefield.wex.matching.book.PriceTrie;
+import com.wakefield.wex.matching.inquiry.OpenOrderReader;
 import com.wakefield.wex.matching.snapshot.SnapshotCodec;
 import com.wakefield.wex.matching.sweep.SweepMeter;
 import com.wakefield.wex.protocol.Frame;
@@ -300,6 +301,12 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
         });
     }
 
+    /** Returns a reader that is valid until the next input. */
+    public OpenOrderReader createOrderReader() {
+        checkUsable();
+        return new OpenOrderReader(state);
+    }
+
     /** Like {@link #scanOrders}, but passes on only the order that has {@code exchangeOrderId}, displayed or not. */
     public int findOrder(long exchangeOrderId, int startIndex, int maxCount, Consumer<OpenOrder> consumer) {
         return scanRecords(startIndex, maxCount, order -> {
@@ -365,15 +372,7 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
 
     private int scanRecords(int startIndex, int maxCount, LongConsumer orderVisitor) {
         checkUsable();
-        int recordCount = state.orders.getHighestHandle();
-        int endIndex = (int) Math.min(recordCount, (long) startIndex + maxCount);
-        for (int index = startIndex; index < endIndex; index++) {
-            long order = state.orders.getAddress(index + 1);
-            if (Order.getOpenQuantity(order) > 0) {
-                orderVisitor.accept(order);
-            }
-        }
-        return endIndex >= recordCount ? -1 : endIndex;
+        return state.scanRecords(startIndex, maxCount, orderVisitor);
     }
 
     private void beginInputs(long timestampNs) {

@@ -13,6 +13,7 @@ import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.fix.dictionary.FixDictionary;
+import com.wakefield.wex.fix.inquiry.FixInquiryService;
 import com.wakefield.wex.fix.session.FixCounters;
 import com.wakefield.wex.fix.session.FixDirectory;
 import com.wakefield.wex.fix.session.FixTls;
@@ -70,7 +71,7 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
     private final BlockLoader blockLoader;
     private final ReachabilityMonitor reachability;
     private final MemoryReserver memoryReserver;
-    private final FixCounters counters = new FixCounters();
+    private final FixCounters counters;
     private ClusterConfig config;
     private FixDirectory directory;
     private @Nullable SessionServer server;
@@ -97,6 +98,7 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
         int shard = config.getFixShard(node);
         this.loop = loop;
         this.config = config;
+        this.counters = new FixCounters(loop.getNowNs());
         this.directory = new FixDirectory(config, shard);
         this.day = createDay(config, shard, maxClOrdIdCount);
         this.orderLimits = new OrderLimits(loop, config.settings().transitAllowanceMs());
@@ -134,6 +136,7 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
 
     @Override
     public void registerOperations(OperationRegistry registry) {
+        new FixInquiryService(loop, replica).registerOperations(registry);
         registry.register(
                 DeliveryOperations.POLL_BACKLOGS,
                 (operator, request) -> new Backlogs(
@@ -171,7 +174,7 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
     @Override
     public void collectMetrics(MetricSink sink) {
         replica.collectMetrics(sink);
-        counters.collectMetrics(sink);
+        counters.collectMetrics(sink, loop.getNowNs());
         orderLimits.collectMetrics(sink);
         sink.addGauge("fix_proxied_connections", "FIX connections passed on to the primary.", port.getProxyCount());
         sink.addGauge("fix_state_bytes", "Memory of the orders and ClOrdIDs.", (double)

@@ -1,5 +1,7 @@
 package com.wakefield.wex.fix;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,7 +11,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** OrderMassStatusRequest and SecurityListRequest. */
 class ListRequestTest {
@@ -51,7 +52,8 @@ class ListRequestTest {
 
     @Test
     void shouldReportEachOrderOnceWhileOthersAreEnteredAndThePrimaryFails() {
-        List<String> clOrdIds = IntStream.range(0, 1_500).mapToObj(index -> "order-" + index).toList();
+        List<String> clOrdIds =
+                IntStream.range(0, 1_500).mapToObj(index -> "order-" + index).toList();
         clOrdIds.forEach(clOrdId -> member.enterOrder("11=" + clOrdId));
 
         member.send("35=AF|584=all|585=7");
@@ -68,8 +70,13 @@ class ListRequestTest {
         List<Map<Integer, String>> statuses = member.readMessagesFor(1_000).stream()
                 .filter(message -> message.containsKey(FIX44Tags.MassStatusReqID))
                 .toList();
-        assertThat(statuses).extracting(status -> status.get(FIX44Tags.ClOrdID)).doesNotHaveDuplicates().containsAll(clOrdIds);
-        assertThat(statuses).filteredOn(status -> "Y".equals(status.get(FIX44Tags.LastRptRequested))).containsExactly(statuses.get(statuses.size() - 1));
+        assertThat(statuses)
+                .extracting(status -> status.get(FIX44Tags.ClOrdID))
+                .doesNotHaveDuplicates()
+                .containsAll(clOrdIds);
+        assertThat(statuses)
+                .filteredOn(status -> "Y".equals(status.get(FIX44Tags.LastRptRequested)))
+                .containsExactly(statuses.get(statuses.size() - 1));
     }
 
     @Test

@@ -18,6 +18,7 @@ import com.wakefield.wex.config.Service;
 import com.wakefield.wex.gateway.balancing.ArrivalLog;
 import com.wakefield.wex.gateway.balancing.LocalGateway;
 import com.wakefield.wex.gateway.balancing.SessionBalancer;
+import com.wakefield.wex.gateway.inquiry.RefusalLog;
 import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.transport.Acceptor;
 import com.wakefield.wex.transport.ClientDrain;
@@ -58,6 +59,7 @@ public final class GatewayNode implements ManagedNode, Acceptor {
     private final MemberConnections connections;
     private final LoginLimiter loginLimiter;
     private final RefusalVerifier refusalVerifier;
+    private final RefusalLog refusalLog;
     private final RequestMeter requestMeter;
     private final GatewayPeers peers;
     private final MoveLog moveLog;
@@ -90,7 +92,12 @@ public final class GatewayNode implements ManagedNode, Acceptor {
         this.connections = new MemberConnections(
                 loop, maxTotalBufferedBytes, refusalVerifier, new MemberMover(loop, moveLog), this::onGatewayFailure);
         this.loginLimiter = new LoginLimiter(loop, config.tradingDay());
-        this.requestMeter = new RequestMeter(loop, config.getPartitionCount());
+        this.refusalLog = new RefusalLog(loop, config);
+        this.requestMeter = new RequestMeter(
+                loop,
+                config.getPartitionCount(),
+                symbol -> directory.findPartition(symbol) != Directory.UNKNOWN_SYMBOL,
+                refusalLog);
         this.peers = new GatewayPeers(loop, config, node, partitions);
         new IsolationDetector(loop, partitions, peers, connections.getMover()).start();
         loop.enablePauseDetection(() -> connections.getCount() > 0);
@@ -138,6 +145,7 @@ public final class GatewayNode implements ManagedNode, Acceptor {
 
     @Override
     public void registerOperations(OperationRegistry registry) {
+        refusalLog.registerOperations(registry);
         registry.register(DeliveryOperations.POLL_BACKLOGS, (operator, request) -> {
             // The request may be for another day, with more partitions.
             List<StreamEnd> ends = request.ends().stream()

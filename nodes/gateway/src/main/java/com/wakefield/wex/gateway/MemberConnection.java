@@ -314,7 +314,13 @@ final class MemberConnection implements ConnectionHandler {
             rejectByConfig(LoginRejectReason.WRONG_TRADING_DAY);
         } else if (loginLimiter.admitLogin(connection, account.session(), request.loginNumber())) {
             login = new MemberLogin(
-                    loop, directory, partitions, this, requestMeter.createLoginMeter(), request, gracePeriodMs);
+                    loop,
+                    directory,
+                    partitions,
+                    this,
+                    requestMeter.createLoginMeter(account.member()),
+                    request,
+                    gracePeriodMs);
         }
     }
 

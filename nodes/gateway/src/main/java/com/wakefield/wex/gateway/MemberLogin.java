@@ -108,7 +108,7 @@ final class MemberLogin {
 
     /** Handles a request, which may have waited in the member's socket since {@code arrivalNs}. */
     void onRequest(OrderRequestDecoder message, long arrivalNs) {
-        meter.onRequest(message.request().requestId(), arrivalNs);
+        meter.onRequest(message.request(), arrivalNs);
         requestRouter.route(message, arrivalNs);
     }
 

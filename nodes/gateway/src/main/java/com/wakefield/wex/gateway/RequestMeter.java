@@ -3,13 +3,17 @@ package com.wakefield.wex.gateway;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.wakefield.wex.admin.activity.ActivityMeter;
+import com.wakefield.wex.gateway.inquiry.RefusalLog;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.StageLatencies.Stage;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 
 /**
  * Counts members' requests and their answers, and times each request from its arrival until its answer is sent. It
@@ -17,8 +21,8 @@ import java.util.Arrays;
  *
  * <p>Arrival times are in a direct-mapped table of fixed size, so the cost per request is constant whichever request
  * IDs a member chooses. A request whose slot is in use is counted but not timed: evicting the older request instead
- * would drop the slowest ones. Under load, only a fixed subset of the IDs is timed, with a weight. See
- * journal/order-latency-metric.md.
+ * would drop the slowest ones. Under load, only a fixed subset of the IDs is timed, and counted by member and symbol,
+ * with a weight. See journal/order-latency-metric.md.
  */
 final class RequestMeter {
     private static final int SLOT_BITS = 16;
@@ -44,13 +48,19 @@ final class RequestMeter {
     private final long[] answerCounts;
     private final long[] busyCounts;
     private final ReportDecoder reportDecoder = new ReportDecoder();
+    private final LongPredicate isListed;
+    private final RefusalLog refusalLog;
+    private final ActivityMeter activity;
     private long requestCount;
     private long loginCount;
     private long intervalEndNs = Long.MIN_VALUE;
     private long intervalStartCount;
     private boolean timesSubset;
 
-    RequestMeter(EventLoop loop, int partitionCount) {
+    RequestMeter(EventLoop loop, int partitionCount, LongPredicate isListed, RefusalLog refusalLog) {
+        this.isListed = isListed;
+        this.refusalLog = refusalLog;
+        this.activity = new ActivityMeter(loop.getNowNs());
         this.loop = loop;
         this.answerCounts = new long[partitionCount];
         this.busyCounts = new long[partitionCount];
@@ -60,11 +70,12 @@ final class RequestMeter {
         return requestCount;
     }
 
-    LoginMeter createLoginMeter() {
-        return new LoginMeter(++loginCount * HASH_MULTIPLIER);
+    LoginMeter createLoginMeter(String member) {
+        return new LoginMeter(++loginCount * HASH_MULTIPLIER, activity.getMemberCounts(member));
     }
 
     void collectMetrics(MetricSink sink) {
+        activity.collectMetrics(sink, loop.getNowNs());
         sink.addCounter("requests", "The enters, replaces and cancels that members have sent.", requestCount);
         for (int partition = 0; partition < answerCounts.length; partition++) {
             String[] labels = {"partition", Integer.toString(partition)};
@@ -108,13 +119,15 @@ final class RequestMeter {
     /** The requests and reports of one login. */
     final class LoginMeter {
         private final long keyOffset;
+        private final ActivityMeter.MemberCounts memberCounts;
         /** By partition, the last report that predates this login. Such reports are replays, not answers. */
         private final long[] lastReplayedSequences = new long[answerCounts.length];
 
         /** The timed requests that are not in the subset. Without any, other answers need no lookup. */
         private int otherTimedCount;
 
-        private LoginMeter(long keyOffset) {
+        private LoginMeter(long keyOffset, ActivityMeter.MemberCounts memberCounts) {
+            this.memberCounts = memberCounts;
             this.keyOffset = keyOffset;
             Arrays.fill(lastReplayedSequences, Long.MAX_VALUE);
         }
@@ -125,12 +138,13 @@ final class RequestMeter {
         }
 
         /** {@code earliestArrivalNs} is the monotonic time since which the request may have waited in its socket. */
-        void onRequest(long requestId, long earliestArrivalNs) {
+        void onRequest(RequestDecoder request, long earliestArrivalNs) {
             countRequest();
-            long key = computeKey(requestId);
+            long key = computeKey(request.requestId());
             if (timesSubset && !isInSubset(key)) {
                 return;
             }
+            recordActivity(request.symbol(), timesSubset ? 1 << SUBSET_BITS : 1);
             long arrivalNs = estimateArrivalNs(earliestArrivalNs);
             int index = getSlotIndex(key);
             if (slots[index + 1] == FREE || arrivalNs - slots[index + 1] > SLOT_TIMEOUT_NS) {
@@ -152,11 +166,24 @@ final class RequestMeter {
             short type = report.reportTypeRaw();
             boolean busy = type == ReportType.BUSY.value() || type == ReportType.UNAVAILABLE.value();
             answerCounts[partition]++;
-            busyCounts[partition] += busy ? 1 : 0;
+            if (busy) {
+                busyCounts[partition]++;
+                memberCounts.addBusyReply();
+            }
+            if (sequence == 0) {
+                refusalLog.addRefusal(report);
+            }
 
             long key = computeKey(requestId);
             if (otherTimedCount > 0 || isInSubset(key)) {
                 finishTiming(key, busy);
+            }
+        }
+
+        private void recordActivity(long symbol, int weight) {
+            memberCounts.addMessages(weight);
+            if (isListed.test(symbol)) {
+                activity.addSymbolMessages(symbol, weight);
             }
         }
 

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.tuple;
 import com.wakefield.wex.admin.Empty;
 import com.wakefield.wex.admin.Operation;
 import com.wakefield.wex.admin.OperationException;
-import com.wakefield.wex.admin.OperationRegistry;
 import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
@@ -36,7 +35,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -371,18 +369,6 @@ class OperatorCommandsTest {
     }
 
     private <Q extends Record, R extends Record> R callPrimary(int partition, Operation<Q, R> called, Q request) {
-        List<CompletableFuture<?>> replies = new ArrayList<>();
-        exchange.getNode(exchange.getPrimary(partition)).registerOperations(new OperationRegistry() {
-            @Override
-            public <A extends Record, B extends Record> void registerAsync(
-                    Operation<A, B> operation, OperationRegistry.Handler<A, CompletableFuture<B>> handler) {
-                if (operation.name().equals(called.name())) {
-                    replies.add(handler.handleRequest(
-                            "operator-1", operation.requestType().cast(request)));
-                }
-            }
-        });
-        exchange.waitUntil(replies.get(0)::isDone);
-        return called.replyType().cast(replies.get(0).join());
+        return exchange.callNode(exchange.getPrimary(partition), called, request);
     }
 }

@@ -1,6 +1,8 @@
 package com.wakefield.wex.gateway;
 
 import com.wakefield.wex.admin.ManagedNode;
+import com.wakefield.wex.admin.Operation;
+import com.wakefield.wex.admin.OperationRegistry;
 import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.client.StreamPosition;
 import com.wakefield.wex.config.Account;
@@ -28,10 +30,12 @@ import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.Node;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -271,6 +275,23 @@ final class TestExchange implements AutoCloseable {
                 getCredentials(session));
         waitUntil(peer::isOpen);
         return peer;
+    }
+
+    /** Runs an operation of the admin port, and returns its reply. */
+    <Q extends Record, R extends Record> R callNode(NodeConfig node, Operation<Q, R> called, Q request) {
+        List<CompletableFuture<?>> replies = new ArrayList<>();
+        getNode(node).registerOperations(new OperationRegistry() {
+            @Override
+            public <A extends Record, B extends Record> void registerAsync(
+                    Operation<A, B> operation, OperationRegistry.Handler<A, CompletableFuture<B>> handler) {
+                if (operation.name().equals(called.name())) {
+                    replies.add(handler.handleRequest(
+                            "operator-1", operation.requestType().cast(request)));
+                }
+            }
+        });
+        waitUntil(replies.get(0)::isDone);
+        return called.replyType().cast(replies.get(0).join());
     }
 
     void waitUntil(BooleanSupplier condition) {

@@ -19,6 +19,7 @@ import com.wakefield.wex.partition.MarketOperations.Command;
 import com.wakefield.wex.partition.MarketOperations.Outcome;
 import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
 import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
+import com.wakefield.wex.partition.admin.InquiryService;
 import com.wakefield.wex.partition.admin.OrderFinder;
 import com.wakefield.wex.partition.trades.TradeService;
 import com.wakefield.wex.protocol.ControlInputs;
@@ -70,6 +71,7 @@ final class CommandService {
     private final int partition;
     private final List<MarketCommand> startOfDayCommands;
     private final OrderFinder orderFinder;
+    private final InquiryService inquiries;
     private final Worker worker;
     private final Timer stepTimer;
     private final Timer comparisonTimer;
@@ -94,6 +96,7 @@ final class CommandService {
         this.partition = partition;
         this.startOfDayCommands = config.startOfDayCommands();
         this.orderFinder = new OrderFinder(loop, () -> getPrimaryState().getEngine());
+        this.inquiries = new InquiryService(loop, replica.getOutputLog(), this::getPrimaryState);
         this.worker = loop.createWorker("reference-data");
         this.stepTimer = loop.createTimer(this::continuePendingCommand);
         this.comparisonTimer = loop.createTimer(this::reportDifferences);
@@ -119,6 +122,7 @@ final class CommandService {
                         request.command(),
                         List.of(request.tradeBreak().encodeInput())));
         orderFinder.registerOperations(registry);
+        inquiries.registerOperations(registry);
         new TradeService(
                         replica,
                         tradingDay,

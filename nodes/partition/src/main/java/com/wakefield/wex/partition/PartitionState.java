@@ -125,8 +125,13 @@ public final class PartitionState implements StateMachine {
         this.listener = listener;
     }
 
-    TradeLog getTradeLog() {
+    public TradeLog getTradeLog() {
         return tradeLog;
+    }
+
+    /** Returns whether the timestamps of the session's reports never decrease. */
+    public boolean hasMonotonicTimes(int session) {
+        return clockSteps.getSteps(session).isEmpty();
     }
 
     public SessionReports getReports(int session) {

@@ -6,6 +6,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -51,14 +52,34 @@ public final class SessionReports {
      * blocks.
      */
     public boolean readSealedBlocks(SegmentFiles outputFiles, Consumer<ReportBlock> consumer) {
-        for (long blockIndex = 0; blockIndex < sealedBlockCount; blockIndex += BLOCKS_PER_GROUP) {
-            BlockRange range = findBlocks(blockIndex * ReportBlock.CAPACITY + 1);
-            if (!range.loadFromDisk(outputFiles)) {
-                return false;
-            }
-            range.getBlocks().forEach(consumer);
+        return IntStream.range(0, getGroupCount())
+                .allMatch(groupIndex -> readGroup(outputFiles, groupIndex, BLOCKS_PER_GROUP, consumer));
+    }
+
+    /** Like {@link #readSealedBlocks}, for the last {@code maxBlockCount} blocks of one group. */
+    public boolean readGroup(
+            SegmentFiles outputFiles, int groupIndex, int maxBlockCount, Consumer<ReportBlock> consumer) {
+        long startIndex = (long) groupIndex * BLOCKS_PER_GROUP;
+        long endIndex = Math.min(sealedBlockCount, startIndex + BLOCKS_PER_GROUP);
+        BlockRange range = findBlocks(Math.max(startIndex, endIndex - maxBlockCount) * ReportBlock.CAPACITY + 1);
+        if (!range.loadFromDisk(outputFiles)) {
+            return false;
         }
+        range.getBlocks().forEach(consumer);
         return true;
+    }
+
+    public int getGroupCount() {
+        return (int) ((sealedBlockCount + BLOCKS_PER_GROUP - 1) / BLOCKS_PER_GROUP);
+    }
+
+    /** Returns an index of the present blocks for another thread. */
+    public SessionReports copyIndex() {
+        SessionReports copy = new SessionReports();
+        copy.groupEndPositions.addAll(groupEndPositions);
+        copy.sealedBlockCount = sealedBlockCount;
+        copy.lastBlockPosition = lastBlockPosition;
+        return copy;
     }
 
     void writeTo(DataOutput output) throws IOException {

@@ -1,12 +1,27 @@
 package com.wakefield.wex.system;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.wakefield.wex.client.SessionOptions;
+import com.wakefield.wex.client.TradingSession;
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.system.SystemPlatform;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -14,6 +29,7 @@ import org.openqa.selenium.Keys;
 
 /** The console of a cluster under load. */
 class ConsoleIT extends ConsoleTestBase {
+    private static final int FLOOD_WINDOW = 20;
     private static final String DEMO =
             "demo --keep --work-dir work --seconds 3 --rate 500 --subscribers 0 " + TINY_CLUSTER;
 
@@ -29,6 +45,7 @@ class ConsoleIT extends ConsoleTestBase {
         expectTrading();
         expectSymbolSelection();
         expectTheFocusedSymbolToKeepItsRow();
+        expectAFloodingMember();
         expectAStallInTheLatencyAndTheBusyShare();
         expectFailover();
         assertThat(browser.readLog()).isEmpty();
@@ -74,6 +91,45 @@ class ConsoleIT extends ConsoleTestBase {
         }
     }
 
+    /** Its orders are priced off the tick, so the symbol has messages without events. */
+    private void expectAFloodingMember() {
+        runWex("admin add-member --dir D flooder");
+        ClusterConfig config = loadClusterConfig();
+        Account account = config.accounts().stream()
+                .filter(candidate -> candidate.member().equals("flooder"))
+                .findFirst()
+                .orElseThrow();
+        String symbol = config.listings().get(config.listings().size() - 1).symbol();
+        SessionOptions options = new SessionOptions(
+                List.of(config.getNodes(NodeKind.GATEWAY).get(0).getEndpoint(Service.ORDER)),
+                account.credentials(),
+                config.tradingDay());
+        AtomicBoolean isStopped = new AtomicBoolean();
+        CompletableFuture<Void> flood =
+                CompletableFuture.runAsync(() -> sendFlood(options, Symbols.encode(symbol), isStopped));
+        try {
+            browser.waitForText("#hot-members tr:nth-child(2)", "^flooder \\d");
+            browser.waitForText("#hot-symbols", "(?m)^" + Pattern.quote(symbol) + "\\s+–\\s+\\d");
+            browser.saveScreenshots("flood");
+        } finally {
+            isStopped.set(true);
+            flood.join();
+        }
+    }
+
+    private static void sendFlood(SessionOptions options, long symbol, AtomicBoolean isStopped) {
+        try (EventLoop loop = new EventLoop(new SystemPlatform());
+                TradingSession session = new TradingSession(loop, options, report -> {})) {
+            while (!isStopped.get()) {
+                loop.runOnce(MILLISECONDS.toNanos(1));
+                while (session.isCaughtUp() && session.getUnansweredCount() < FLOOD_WINDOW) {
+                    session.enter(
+                            session.getNextOrderId(), symbol, Side.BUY, 1, Prices.parse("1.0001"), TimeInForce.DAY);
+                }
+            }
+        }
+    }
+
     /** Cancels wait until the backups return, and new orders get busy. */
     private void expectAStallInTheLatencyAndTheBusyShare() throws IOException {
         List<JsonNode> backups = waitForNodes(2, hasField("role", "backup"));
@@ -81,6 +137,7 @@ class ConsoleIT extends ConsoleTestBase {
         sendSignal("STOP", backups);
         browser.waitForText("#status .red", "Market unavailable");
         browser.waitForText("#figures", "Busy replies\\s+[1-9]\\d%");
+        browser.waitForText("#hot-members", "(?m)^member-\\d \\S+ [1-9]");
         sendSignal("CONT", backups);
 
         browser.waitForText("#figures", "Order latency p99\\s+[\\d.]+ s");

@@ -23,7 +23,8 @@ public final class SymbolDirectory {
     private final byte[] frames;
 
     public SymbolDirectory(List<Listing> listings) {
-        List<Listing> sorted = listings.stream().sorted(Comparator.comparing(Listing::symbol)).toList();
+        List<Listing> sorted =
+                listings.stream().sorted(Comparator.comparing(Listing::symbol)).toList();
         sortKeys = new long[sorted.size()];
         frames = new byte[(sorted.size() + 1) * FRAME_LENGTH];
         UnsafeBuffer buffer = new UnsafeBuffer(frames);

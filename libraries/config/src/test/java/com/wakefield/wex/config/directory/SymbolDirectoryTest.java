@@ -1,5 +1,7 @@
 package com.wakefield.wex.config.directory;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Symbols;
@@ -10,14 +12,15 @@ import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class SymbolDirectoryTest {
     @ParameterizedTest
     @ValueSource(ints = {1, SymbolDirectory.PAGE_SIZE, SymbolDirectory.PAGE_SIZE + 1, 1_000})
     void shouldPageThroughEverySymbolInAlphabeticalOrder(int symbolCount) {
-        List<String> symbols = IntStream.range(0, symbolCount).mapToObj(index -> "S" + index).toList();
-        SymbolDirectory directory = new SymbolDirectory(symbols.stream().map(symbol -> new Listing(symbol, 5_000, 1, 0)).toList());
+        List<String> symbols =
+                IntStream.range(0, symbolCount).mapToObj(index -> "S" + index).toList();
+        SymbolDirectory directory = new SymbolDirectory(
+                symbols.stream().map(symbol -> new Listing(symbol, 5_000, 1, 0)).toList());
 
         List<String> received = new ArrayList<>();
         DirectoryEntryDecoder entry = new DirectoryEntryDecoder();
@@ -33,6 +36,9 @@ class SymbolDirectoryTest {
 
         assertThat(received).isEqualTo(symbols.stream().sorted().toList());
         assertThat(entry.tickSize()).isEqualTo(1);
-        assertThat(frame.wrap(new UnsafeBuffer(directory.copyPage(lastSymbol)), 0).decode(entry).symbol()).isZero();
+        assertThat(frame.wrap(new UnsafeBuffer(directory.copyPage(lastSymbol)), 0)
+                        .decode(entry)
+                        .symbol())
+                .isZero();
     }
 }

@@ -52,7 +52,8 @@ final class DictionaryParser {
     private FixDictionary parseDictionary() {
         Map<Character, MessageDefinition> messages = new HashMap<>();
         for (Element message : listChildren(getSection("messages"))) {
-            messages.put(FixDictionary.encodeMsgType(message.getAttribute("msgtype")), new MessageBuilder().build(message));
+            messages.put(
+                    FixDictionary.encodeMsgType(message.getAttribute("msgtype")), new MessageBuilder().build(message));
         }
         return new FixDictionary(fieldsByName, messages);
     }

@@ -15,8 +15,6 @@ public final class Fields {
     /** The result of {@link #getDecimal} for a well-formed number that is negative, too large or too precise. */
     public static final int OUT_OF_RANGE = FieldValue.OUT_OF_RANGE;
 
-    
-
     private static final FixDictionary DICTIONARY = FixDictionary.INSTANCE;
     private static final int MAX_TAG_DIGITS = 9;
     private static final short ABSENT = 0;

@@ -1,14 +1,14 @@
 package com.wakefield.wex.fix.message;
 
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SecurityRequestResultValues;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.protocol.codec.FixOrderMessageDecoder;
-
-import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SecurityRequestResultValues;
 
 /**
  * The fields of the answers to AF and x. Both are stored as a FixOrderMessage, which has the request's ID as
  * {@code origClOrdId} and one of this class's constants as {@code liquidity}. A SecurityList has the reference price as
- * the order's price, the collar as its quantity, the tick as {@code lastPrice} and the LULD tier as {@code lastQuantity}.
+ * the order's price, the collar as its quantity, the tick as {@code lastPrice} and the LULD tier as
+ * {@code lastQuantity}.
  */
 public final class ListFormatter {
     /** Further messages of the list follow. */

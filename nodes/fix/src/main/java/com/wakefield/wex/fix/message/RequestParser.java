@@ -1,17 +1,16 @@
 package com.wakefield.wex.fix.message;
 
-import com.wakefield.wex.fix.dictionary.FixDictionary;
-
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.MassCancelRequestTypeValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.MassStatusReqTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdTypeValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SecurityListRequestTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SideValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SubscriptionRequestTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.TimeInForceValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import com.wakefield.wex.fix.dictionary.FixDictionary;
 import com.wakefield.wex.protocol.Booleans;
-import com.paritytrading.philadelphia.fix44.FIX44Enumerations.MassStatusReqTypeValues;
-import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SecurityListRequestTypeValues;
-import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SubscriptionRequestTypeValues;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.OrderFlags;
@@ -177,7 +176,8 @@ public final class RequestParser {
     private void parseListRequest(char msgType, Fields fields) {
         if (msgType == FIX44MsgTypes.SecurityListRequest) {
             input.putClOrdId(readIdentifier(fields, FIX44Tags.SecurityReqID), 0);
-            if (readEnumeration(fields, FIX44Tags.SecurityListRequestType) != SecurityListRequestTypeValues.AllSecurities) {
+            if (readEnumeration(fields, FIX44Tags.SecurityListRequestType)
+                    != SecurityListRequestTypeValues.AllSecurities) {
                 throw InvalidFieldException.forValue(FIX44Tags.SecurityListRequestType, "4");
             }
             if (fields.hasField(FIX44Tags.SubscriptionRequestType)

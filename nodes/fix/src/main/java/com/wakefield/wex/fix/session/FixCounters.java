@@ -1,5 +1,6 @@
 package com.wakefield.wex.fix.session;
 
+import com.wakefield.wex.admin.activity.ActivityMeter;
 import com.wakefield.wex.transport.MetricSink;
 
 /** What a FIX gateway has counted since its start. */
@@ -8,12 +9,27 @@ public final class FixCounters {
     long sentCount;
     long resentCount;
     long busyCount;
-    long localBusyCount;
+    private long localBusyCount;
     long sessionRejectCount;
     long refusedLogonCount;
     int sessionCount;
 
-    public void collectMetrics(MetricSink sink) {
+    /** Only the orders that reach no gateway, since the gateways count the others. */
+    private final ActivityMeter activity;
+
+    public FixCounters(long nowNs) {
+        activity = new ActivityMeter(nowNs);
+    }
+
+    void recordLocalBusyReply(String member) {
+        localBusyCount++;
+        ActivityMeter.MemberCounts counts = activity.getMemberCounts(member);
+        counts.addMessages(1);
+        counts.addBusyReply();
+    }
+
+    public void collectMetrics(MetricSink sink, long nowNs) {
+        activity.collectMetrics(sink, nowNs);
         sink.addGauge("fix_sessions", "FIX sessions that are logged on.", sessionCount);
         sink.addCounter("fix_received_messages", "FIX messages received.", receivedCount);
         sink.addCounter("fix_sent_messages", "FIX messages sent for the first time.", sentCount);

@@ -1,7 +1,5 @@
 package com.wakefield.wex.fix.session;
 
-import com.wakefield.wex.config.directory.SymbolDirectory;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +9,7 @@ import com.wakefield.wex.config.MemberRules;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.directory.SymbolDirectory;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.transport.Credentials;

@@ -1,5 +1,7 @@
 package com.wakefield.wex.fix.session;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.wakefield.wex.fix.state.ListRequests;
 import com.wakefield.wex.fix.state.SessionState;
 import com.wakefield.wex.protocol.Frame;
@@ -9,7 +11,6 @@ import com.wakefield.wex.transport.Timer;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.agrona.DirectBuffer;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
  * Journals the steps that answer the sessions' {@link ListRequests}: in round-robin order, and one at a time, so that

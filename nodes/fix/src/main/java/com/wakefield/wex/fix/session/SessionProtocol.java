@@ -340,7 +340,9 @@ final class SessionProtocol {
         batchArrivalNs = transport.getSocketArrivalNs();
         checkMemoryShare();
         boolean busy = RequestParser.isOrder(fields.getMsgType()) && refusesOrder(fields, msgSeqNum);
-        server.getCounters().localBusyCount += busy ? 1 : 0;
+        if (busy) {
+            server.getCounters().recordLocalBusyReply(account.member());
+        }
         DirectBuffer input =
                 server.getRequestParser().parse(fields, account.session(), refusedTag, busy, isReplayed, logonTimeMs);
         server.getRequestParser().setRouteNumber(session.getRouteNumbers().getRouteNumber(fields));

@@ -197,7 +197,8 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
             expiredOrders.addLong(session.getSession());
             expiredOrders.addLong(request.requestId());
             expiredOrders.addLong(Requests.toQueuedUs(queuedNs));
-            counters.localBusyCount++;
+            counters.recordLocalBusyReply(
+                    active == null ? "" : active.getAccount().member());
         } else if (active != null) {
             active.getLink().send(request, attributes, firstLoginNumber, Requests.toQueuedUs(waitNs), deadlineNs);
         }

@@ -1,14 +1,12 @@
 package com.wakefield.wex.fix.state;
 
-import com.wakefield.wex.fix.message.RequestParser;
-import com.wakefield.wex.protocol.codec.FixListStepInputDecoder;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.wakefield.wex.client.StreamPosition;
 import com.wakefield.wex.client.StreamPositions;
+import com.wakefield.wex.fix.message.RequestParser;
 import com.wakefield.wex.fix.message.SessionMessages;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
@@ -21,6 +19,7 @@ import com.wakefield.wex.protocol.codec.FixCaughtUpInputDecoder;
 import com.wakefield.wex.protocol.codec.FixConfirmationInputDecoder;
 import com.wakefield.wex.protocol.codec.FixDisconnectInputDecoder;
 import com.wakefield.wex.protocol.codec.FixLinkInputDecoder;
+import com.wakefield.wex.protocol.codec.FixListStepInputDecoder;
 import com.wakefield.wex.protocol.codec.FixLogoffInputDecoder;
 import com.wakefield.wex.protocol.codec.FixLookupInputDecoder;
 import com.wakefield.wex.protocol.codec.FixReplayedInputDecoder;
@@ -325,7 +324,8 @@ public final class FixState implements StateMachine {
     }
 
     private void onListStep(Frame input) {
-        SessionState session = selectSession(input.decode(new FixListStepInputDecoder()).session());
+        SessionState session =
+                selectSession(input.decode(new FixListStepInputDecoder()).session());
         lists.runStep(session, input);
         if (!session.getListRequests().isEmpty()) {
             listener.onListRequest(session);

@@ -1,5 +1,10 @@
 package com.wakefield.wex.fix.state;
 
+import static java.util.Objects.requireNonNull;
+
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SideValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.wakefield.wex.fix.message.FixReason;
 import com.wakefield.wex.fix.message.ListFormatter;
@@ -10,11 +15,6 @@ import com.wakefield.wex.protocol.codec.DirectoryEntryDecoder;
 import com.wakefield.wex.protocol.codec.FixListStepInputDecoder;
 import com.wakefield.wex.protocol.codec.FixOrderMessageEncoder;
 import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;
-import static java.util.Objects.requireNonNull;
-
-import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
-import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
-import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SideValues;
 
 /** Answers {@link ListRequests} in steps of bounded size, between which the shard's orders are applied. */
 final class ListProcessor {
@@ -27,7 +27,8 @@ final class ListProcessor {
     /** Applies a FixListStepInput. */
     void runStep(SessionState session, Frame step) {
         ListRequests requests = session.getListRequests();
-        if (!requests.isEmpty() && (requests.needsSymbols() ? sendSymbols(session, requests, step) : sendStatuses(session, requests))) {
+        if (!requests.isEmpty()
+                && (requests.needsSymbols() ? sendSymbols(session, requests, step) : sendStatuses(session, requests))) {
             requests.removeOldest();
         }
     }
@@ -38,7 +39,9 @@ final class ListProcessor {
         DirectoryEntryDecoder entry = new DirectoryEntryDecoder();
         Frame frame = new Frame().setVersion(step.getVersion());
         int endOffset = step.getOffset() + step.getLength();
-        for (int offset = step.getPayloadOffset(new FixListStepInputDecoder()); offset < endOffset; offset += frame.getLength()) {
+        for (int offset = step.getPayloadOffset(new FixListStepInputDecoder());
+                offset < endOffset;
+                offset += frame.getLength()) {
             frame.wrap(step.getBuffer(), offset).decode(entry);
             FixOrderMessageEncoder message = outbox.startOrderMessage(FIX44MsgTypes.SecurityList, '0')
                     .execSequence(++session.ownExecIdCount)
@@ -79,7 +82,8 @@ final class ListProcessor {
     }
 
     /** Returns false if there is no such open order. */
-    private boolean trySendStatus(SessionState session, FixRequestInputDecoder request, long firstOrderId, boolean isLast) {
+    private boolean trySendStatus(
+            SessionState session, FixRequestInputDecoder request, long firstOrderId, boolean isLast) {
         Order order = session.getOwnOrders().findByFirstOrderId(firstOrderId);
         if (order == null || !order.isOpen()) {
             return false;
@@ -105,8 +109,10 @@ final class ListProcessor {
         return outbox.startOrderMessage(FIX44MsgTypes.ExecutionReport, ExecTypeValues.OrderStatus);
     }
 
-    private void sendMessage(SessionState session, FixRequestInputDecoder request, FixOrderMessageEncoder message, boolean isLast) {
-        ClOrdIds.copyIdToOrig(request, message.liquidity(isLast ? ListFormatter.LAST_MESSAGE : ListFormatter.INNER_MESSAGE));
+    private void sendMessage(
+            SessionState session, FixRequestInputDecoder request, FixOrderMessageEncoder message, boolean isLast) {
+        ClOrdIds.copyIdToOrig(
+                request, message.liquidity(isLast ? ListFormatter.LAST_MESSAGE : ListFormatter.INNER_MESSAGE));
         outbox.replyTo(session, request);
         outbox.sendOrderMessage(session);
     }

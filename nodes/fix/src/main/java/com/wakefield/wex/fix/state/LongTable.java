@@ -1,11 +1,10 @@
 package com.wakefield.wex.fix.state;
 
-import java.util.function.LongConsumer;
-
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 

@@ -1,11 +1,10 @@
 package com.wakefield.wex.fix.state;
 
-import java.util.function.LongConsumer;
-
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.agrona.BitUtil;
 import org.jspecify.annotations.Nullable;
 

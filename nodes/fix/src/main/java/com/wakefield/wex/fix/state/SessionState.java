@@ -18,6 +18,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The replicated state of one FIX session. Only {@link FixState} changes it. */
 public final class SessionState {
@@ -271,6 +272,13 @@ public final class SessionState {
             ordersBySession.put(session, orders);
         }
         return orders;
+    }
+
+    /** Unlike {@link #getOwnOrders}, this never changes the state. */
+    @Nullable
+    Order findOwnOrder(long firstOrderId) {
+        OrderTable orders = ordersBySession.get(identity.session());
+        return orders == null ? null : orders.findByFirstOrderId(firstOrderId);
     }
 
     OrderTable getOwnOrders() {

@@ -1,21 +1,21 @@
 package com.wakefield.wex.partition.stored;
 
+import com.wakefield.wex.admin.inquiry.OrderEvents;
+import com.wakefield.wex.admin.inquiry.OrderQuery;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.partition.PartitionState;
 import com.wakefield.wex.partition.ReportBlock;
+import com.wakefield.wex.partition.admin.ReportSearch;
 import com.wakefield.wex.protocol.DeltaCodec;
-import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.ReservedCommandIds;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.replication.SnapshotStore;
-import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.replication.log.JournalReader;
 import com.wakefield.wex.replication.log.LogSizes;
-import com.wakefield.wex.replication.log.OutputAppender;
 import com.wakefield.wex.replication.log.SegmentFiles;
+import com.wakefield.wex.replication.search.StoredState;
 import com.wakefield.wex.transport.Disk;
-import java.util.Optional;
 
 /** A partition's state, read from a replica's data directory without the replica. Every method blocks. */
 public final class StoredPartition implements AutoCloseable {
@@ -27,17 +27,7 @@ public final class StoredPartition implements AutoCloseable {
     public StoredPartition(Disk disk, LogSizes sizes) {
         this.disk = disk;
         this.sizes = sizes;
-        Optional<SnapshotStore.Header> start = SnapshotStore.readNewest(disk, Long.MAX_VALUE, (header, input) -> {
-            state.readSnapshot(input);
-            return header;
-        });
-        OutputAppender output = new OutputAppender.PositionCounter(
-                start.map(SnapshotStore.Header::outputPosition).orElse(0L));
-        try (JournalReader reader = openJournal(disk, sizes, start)) {
-            for (LogRecord entry = reader.readEntry(); entry != null; entry = reader.readEntry()) {
-                state.apply(entry, output);
-            }
-        }
+        StoredState.loadState(disk, sizes, state);
     }
 
     /**
@@ -45,7 +35,7 @@ public final class StoredPartition implements AutoCloseable {
      * returns a reader of the entries that follow.
      */
     public static JournalReader restoreMatcher(Disk disk, LogSizes sizes, long limitPosition, MatchingEngine engine) {
-        return openJournal(disk, sizes, SnapshotStore.readNewest(disk, limitPosition, (header, input) -> {
+        return StoredState.openJournal(disk, sizes, SnapshotStore.readNewest(disk, limitPosition, (header, input) -> {
             PartitionState.readMatcher(input, engine);
             return header;
         }));
@@ -67,14 +57,21 @@ public final class StoredPartition implements AutoCloseable {
         return true;
     }
 
+    public OrderEvents searchOrders(OrderQuery query) {
+        try (SegmentFiles files = new SegmentFiles(disk, LogKind.OUTPUT, sizes)) {
+            return new ReportSearch(state, query).readPage(files);
+        }
+    }
+
+    /** Passes on the fills and breaks of all sessions, or throws an IllegalStateException. */
+    public void readTrades(ReportListener listener) {
+        try (SegmentFiles files = new SegmentFiles(disk, LogKind.OUTPUT, sizes)) {
+            state.getTradeLog().readReports(files, listener);
+        }
+    }
+
     @Override
     public void close() {
         state.close();
-    }
-
-    private static JournalReader openJournal(Disk disk, LogSizes sizes, Optional<SnapshotStore.Header> start) {
-        return new JournalReader(
-                new SegmentFiles(disk, LogKind.JOURNAL, sizes),
-                start.map(SnapshotStore.Header::journalIndex).orElseGet(JournalIndex::new));
     }
 }

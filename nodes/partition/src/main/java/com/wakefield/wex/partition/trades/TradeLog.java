@@ -1,10 +1,14 @@
 package com.wakefield.wex.partition.trades;
 
 import com.wakefield.wex.partition.ReportBlock;
+import com.wakefield.wex.protocol.DeltaCodec;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.replication.log.OutputAppender;
+import com.wakefield.wex.replication.log.RecordBuffer;
+import com.wakefield.wex.replication.log.SegmentFiles;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -56,6 +60,24 @@ public final class TradeLog {
 
     public long getReportCount() {
         return reportCount;
+    }
+
+    /** Passes on every report, or throws an IllegalStateException. This blocks. */
+    public void readReports(SegmentFiles outputFiles, ReportListener listener) {
+        if (reportCount == NOT_RECORDED) {
+            throw new IllegalStateException("an earlier release began this day, so only its trades.csv has the trades");
+        }
+        DeltaCodec codec = ReportBlock.createCodec();
+        RecordBuffer records = new RecordBuffer(LogRecord.MAX_LENGTH);
+        blockPositions.forEachLong(position -> {
+            if (records.load(outputFiles, position, Long.MAX_VALUE) == 0) {
+                throw new IllegalStateException("the output log has no intact record at position " + position);
+            }
+            LogRecord record = records.getRecord(0);
+            new ReportBlock(record.getBuffer(), record.getPayloadOffset(), record.getPayloadLength())
+                    .decode(codec, listener);
+        });
+        new ReportBlock(buffer, BLOCK_OFFSET, endOffset - BLOCK_OFFSET).decode(codec, listener);
     }
 
     public void writeTo(DataOutput output) throws IOException {

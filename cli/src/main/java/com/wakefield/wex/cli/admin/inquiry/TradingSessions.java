@@ -1,0 +1,56 @@
+package com.wakefield.wex.cli.admin.inquiry;
+
+import com.wakefield.wex.config.AccessProtocol;
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.Accounts;
+import com.wakefield.wex.config.ClusterConfig;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The trading sessions of a day, including those of removed accounts. */
+final class TradingSessions {
+    private final ClusterConfig config;
+    private final SortedMap<Integer, String> membersBySession;
+    private final Map<Integer, Integer> fixShardsBySession = new HashMap<>();
+
+    TradingSessions(ClusterConfig config) {
+        this.config = config;
+        membersBySession = new TreeMap<>(config.removedSessions());
+        for (Account account : config.accounts()) {
+            if (account.protocol().isTrading()) {
+                membersBySession.put(account.session(), account.member());
+            }
+            if (account.protocol() == AccessProtocol.FIX && config.getFixShardCount() > 0) {
+                fixShardsBySession.put(account.session(), config.getFixShard(account));
+            }
+        }
+    }
+
+    /** Throws an IllegalArgumentException for an unknown {@code member}. */
+    List<Integer> listSessions(String member) {
+        List<Integer> sessions = membersBySession.keySet().stream()
+                .filter(session -> member.equals(membersBySession.get(session)))
+                .toList();
+        if (sessions.isEmpty()) {
+            Accounts.requireMember(config.accounts(), member);
+        }
+        return sessions;
+    }
+
+    List<String> listMembers() {
+        return membersBySession.values().stream().distinct().toList();
+    }
+
+    String getMember(int session) {
+        return membersBySession.getOrDefault(session, "");
+    }
+
+    /** Returns nothing for a native session, or a removed one. */
+    Optional<Integer> findFixShard(int session) {
+        return Optional.ofNullable(fixShardsBySession.get(session));
+    }
+}

@@ -1,0 +1,11 @@
+package com.wakefield.wex.admin.inquiry;
+
+import java.util.List;
+
+/**
+ * One page of the answer to an {@link OrderQuery}, oldest first.
+ *
+ * @param nextCursor where the search continues. After the last page of a FIX session, that finds later messages
+ * @param knownSinceNs the node has no record of events before this time; 0 if it has the whole day
+ */
+public record OrderEvents(List<OrderEvent> events, long nextCursor, boolean complete, long knownSinceNs) {}

@@ -1,0 +1,52 @@
+package com.wakefield.wex.matching.inquiry;
+
+import com.wakefield.wex.matching.MarketState;
+import com.wakefield.wex.matching.book.Order;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.order.OpenOrderRecords;
+import java.util.function.IntPredicate;
+
+/** Reads a matcher's open orders for operators and members, a bounded number at a time. It changes nothing. */
+public final class OpenOrderReader {
+    private final MarketState state;
+
+    public OpenOrderReader(MarketState state) {
+        this.state = state;
+    }
+
+    /**
+     * Appends the selected orders among {@code maxCount} records from {@code startIndex}, which is 0 at first. An order
+     * keeps its index while it rests, so inputs may be applied between the calls of one scan.
+     *
+     * @param symbol may be {@link Symbols#ALL}
+     * @return the next {@code startIndex}, or -1 after the last record
+     */
+    public int scanOrders(
+            int startIndex, int maxCount, IntPredicate sessionFilter, long symbol, OpenOrderRecords destination) {
+        return state.scanRecords(startIndex, maxCount, order -> {
+            if (!Order.isSlice(order)
+                    && sessionFilter.test(Order.getSession(order))
+                    && (symbol == Symbols.ALL || symbol == getSymbol(order))) {
+                appendOrder(order, destination);
+            }
+        });
+    }
+
+    private long getSymbol(long order) {
+        return state.books.get(Order.getListingIndex(order)).getSymbol();
+    }
+
+    private void appendOrder(long order, OpenOrderRecords destination) {
+        destination
+                .appendOrder()
+                .firstOrderId(Order.getFirstOrderId(order))
+                .orderId(Order.getOrderId(order))
+                .exchangeOrderId(Order.getExchangeOrderId(order))
+                .symbol(getSymbol(order))
+                .price(Order.getPrice(order))
+                .leavesQuantity(Order.getOpenQuantity(order))
+                .session(Order.getSession(order))
+                .side(Side.get(Order.getSide(order)));
+    }
+}

@@ -1,0 +1,50 @@
+package com.wakefield.wex.replication.search;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.wakefield.wex.replication.log.OutputLog;
+import com.wakefield.wex.replication.log.SegmentFiles;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Worker;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs long reads of a replica's output log on a thread of their own, so that they delay no replay of a member. */
+public final class OutputSearcher {
+    private static final long WRITE_POLL_INTERVAL_NS = MILLISECONDS.toNanos(10);
+
+    private final EventLoop loop;
+    private final OutputLog log;
+    private @Nullable Worker worker;
+
+    public OutputSearcher(EventLoop loop, OutputLog log) {
+        this.loop = loop;
+        this.log = log;
+    }
+
+    /** Runs {@code search} with paced files, once those have every record so far. Its exception fails the result. */
+    public <T> CompletableFuture<T> submit(Function<SegmentFiles, T> search) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        startWhenWritten(log.getEndPosition(), search, result);
+        return result;
+    }
+
+    private <T> void startWhenWritten(long position, Function<SegmentFiles, T> search, CompletableFuture<T> result) {
+        if (log.getWrittenPosition() < Math.min(position, log.getEndPosition())) {
+            loop.createTimer(() -> startWhenWritten(position, search, result)).schedule(WRITE_POLL_INTERVAL_NS);
+            return;
+        }
+        if (worker == null) {
+            worker = loop.createWorker("output-search");
+        }
+        worker.submit(
+                () -> {
+                    try (SegmentFiles files = log.openFiles()) {
+                        return search.apply(files);
+                    }
+                },
+                result::complete,
+                result::completeExceptionally);
+    }
+}

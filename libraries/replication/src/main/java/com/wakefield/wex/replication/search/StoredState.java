@@ -1,0 +1,46 @@
+package com.wakefield.wex.replication.search;
+
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.codec.LogKind;
+import com.wakefield.wex.replication.SnapshotStore;
+import com.wakefield.wex.replication.StateMachine;
+import com.wakefield.wex.replication.log.JournalIndex;
+import com.wakefield.wex.replication.log.JournalReader;
+import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.replication.log.OutputAppender;
+import com.wakefield.wex.replication.log.SegmentFiles;
+import com.wakefield.wex.transport.Disk;
+import java.util.Optional;
+
+/** Reads a replica's state from its data directory, without the replica. Every method blocks. */
+public final class StoredState {
+    private StoredState() {}
+
+    /**
+     * Gives a new {@code state} the newest snapshot and the intact entries after it, and returns their end position.
+     */
+    public static long loadState(Disk disk, LogSizes sizes, StateMachine state) {
+        Optional<SnapshotStore.Header> start = SnapshotStore.readNewest(disk, Long.MAX_VALUE, (header, input) -> {
+            state.readSnapshot(input);
+            return header;
+        });
+        if (state.requiresJournalReplay()) {
+            throw new IllegalStateException("the snapshot in " + disk + " is of an earlier release");
+        }
+        OutputAppender output = new OutputAppender.PositionCounter(
+                start.map(SnapshotStore.Header::outputPosition).orElse(0L));
+        try (JournalReader reader = openJournal(disk, sizes, start)) {
+            for (LogRecord entry = reader.readEntry(); entry != null; entry = reader.readEntry()) {
+                state.apply(entry, output);
+            }
+            return reader.getPosition();
+        }
+    }
+
+    /** Returns a reader of the entries after the snapshot {@code start}, or of all. */
+    public static JournalReader openJournal(Disk disk, LogSizes sizes, Optional<SnapshotStore.Header> start) {
+        return new JournalReader(
+                new SegmentFiles(disk, LogKind.JOURNAL, sizes),
+                start.map(SnapshotStore.Header::journalIndex).orElseGet(JournalIndex::new));
+    }
+}

@@ -1,0 +1,116 @@
+package com.wakefield.wex.partition.admin;
+
+import com.wakefield.wex.admin.OperationException;
+import com.wakefield.wex.admin.inquiry.OrderEvent;
+import com.wakefield.wex.admin.inquiry.OrderEvents;
+import com.wakefield.wex.admin.inquiry.OrderQuery;
+import com.wakefield.wex.partition.PartitionState;
+import com.wakefield.wex.partition.ReportBlock;
+import com.wakefield.wex.partition.SessionReports;
+import com.wakefield.wex.protocol.DeltaCodec;
+import com.wakefield.wex.protocol.ReportListener;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.replication.log.SegmentFiles;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Answers an {@link OrderQuery} from one session's blocks of the output log. It needs no index of its own: times and
+ * new order IDs ascend, so a binary search finds the first group of blocks. The cursor is the index of a group.
+ */
+public final class ReportSearch {
+    /** Bounds the time of one page to about half a second. */
+    private static final int MAX_GROUPS_PER_PAGE = 128;
+
+    private final OrderQuery query;
+    private final SessionReports reports;
+    private final ReportBlock openBlock;
+    private final boolean hasMonotonicTimes;
+    private final DeltaCodec codec = ReportBlock.createCodec();
+    private final List<OrderEvent> events = new ArrayList<>();
+
+    /** Of the reports read so far: the last timestamp, and the last ID that took effect. */
+    private long lastTimeNs;
+
+    private long lastNewOrderId;
+
+    /** Whether the order may be in this partition. Its first report can precede a time range or a cursor. */
+    private boolean isOrderKnown;
+
+    /** Copies what it needs of {@code state}, so that another thread can call {@link #readPage}. */
+    public ReportSearch(PartitionState state, OrderQuery query) {
+        this.query = query;
+        this.isOrderKnown = query.fromNs() > 0 || query.cursor() > 0;
+        this.reports = state.getReports(query.session()).copyIndex();
+        this.openBlock = state.copyOpenBlock(query.session());
+        this.hasMonotonicTimes = state.hasMonotonicTimes(query.session());
+    }
+
+    /** This blocks. It throws an {@link OperationException} at a block that is damaged or missing. */
+    public OrderEvents readPage(SegmentFiles files) {
+        int firstIndex =
+                query.cursor() == 0 ? findFirstGroup(files) : (int) Math.min(query.cursor(), reports.getGroupCount());
+        for (int index = firstIndex; index < reports.getGroupCount(); index++) {
+            if (events.size() >= OrderQuery.PAGE_SIZE || index - firstIndex == MAX_GROUPS_PER_PAGE) {
+                return new OrderEvents(events, index, false, 0);
+            }
+            readGroup(files, index, Integer.MAX_VALUE, this::collectReport);
+            if (hasPassedLastMatch()) {
+                return new OrderEvents(events, index, true, 0);
+            }
+        }
+        openBlock.decode(codec, this::collectReport);
+        return new OrderEvents(events, reports.getGroupCount(), true, 0);
+    }
+
+    /** Skips a group only if its last block proves that no match precedes it. */
+    private int findFirstGroup(SegmentFiles files) {
+        int lowIndex = 0;
+        int highIndex = reports.getGroupCount();
+        while (lowIndex < highIndex) {
+            int index = (lowIndex + highIndex) >>> 1;
+            lastNewOrderId = 0;
+            readGroup(files, index, 1, this::trackProgress);
+            if ((hasMonotonicTimes && lastTimeNs < query.fromNs())
+                    || (lastNewOrderId != 0 && lastNewOrderId < query.orderId())) {
+                lowIndex = index + 1;
+            } else {
+                highIndex = index;
+            }
+        }
+        // That block can have matches after the report that proved it.
+        lastNewOrderId = 0;
+        return Math.max(0, lowIndex - 1);
+    }
+
+    /** An order that is not known when a higher ID has taken effect is in another partition, or in none. */
+    private boolean hasPassedLastMatch() {
+        return (hasMonotonicTimes && lastTimeNs > query.toNs())
+                || (query.orderId() != 0 && lastNewOrderId > query.orderId() && !isOrderKnown);
+    }
+
+    private void readGroup(SegmentFiles files, int index, int maxBlockCount, ReportListener listener) {
+        if (!reports.readGroup(files, index, maxBlockCount, block -> block.decode(codec, listener))) {
+            throw new OperationException("the output log lacks a block of session " + query.session() + " in group "
+                    + index + "; check that the archive is mounted, and run 'wex journal verify'");
+        }
+    }
+
+    private void trackProgress(ReportDecoder report) {
+        lastTimeNs = report.timestampNs();
+        if (report.reportType() == ReportType.ACCEPTED || report.reportType() == ReportType.REPLACED) {
+            lastNewOrderId = report.orderId();
+        }
+    }
+
+    private void collectReport(ReportDecoder report) {
+        trackProgress(report);
+        if (query.matchesIds(report.orderId(), report.firstOrderId())) {
+            isOrderKnown = true;
+            if (query.matchesTime(report.timestampNs())) {
+                events.add(OrderEvent.copyFrom(report));
+            }
+        }
+    }
+}

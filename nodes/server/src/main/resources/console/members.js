@@ -1,0 +1,39 @@
+// The members that send most, and those that get the most busy replies.
+
+import { createElement } from "./dom.js";
+import { formatCount } from "./format.js";
+
+/** Of each of the two rankings. */
+const HOT_MEMBER_COUNT = 4;
+
+/**
+ * @param {import("./cluster.js").Cluster} cluster
+ * @returns {Element[]}
+ */
+export function createHotMembers(cluster) {
+  const messageRates = cluster.sumSeries("hot_member_messages_per_second");
+  const busyRates = cluster.sumSeries("hot_member_busy_replies_per_second");
+  const members = new Set([...listTopMembers(messageRates), ...listTopMembers(busyRates)]);
+  const headings = ["Member", "Messages/s", "Busy/s"].map((text) => createElement("th", {}, text));
+  const rows = [...members].map((member) =>
+    createElement(
+      "tr",
+      {},
+      createElement("td", {}, member),
+      createElement("td", {}, formatCount(messageRates.get(member))),
+      createElement("td", {}, formatCount(busyRates.get(member) ?? 0)),
+    ),
+  );
+  return [createElement("tr", {}, ...headings), ...rows];
+}
+
+/**
+ * @param {Map<string, number>} ratesByMember
+ * @returns {string[]}
+ */
+function listTopMembers(ratesByMember) {
+  return [...ratesByMember]
+    .sort(([, left], [, right]) => right - left)
+    .slice(0, HOT_MEMBER_COUNT)
+    .map(([member]) => member);
+}
