@@ -186,10 +186,15 @@ public final class Book implements BookView {
      * copy.
      */
     public long getAgeNs() {
+        return getAgeNs(freshness == null ? 0 : freshness.readClockNs());
+    }
+
+    /** Like {@link #getAgeNs()}, as of the monotonic time {@code nowNs}, for a caller that has just read the clock. */
+    public long getAgeNs(long nowNs) {
         if (stale) {
             return Long.MAX_VALUE;
         }
-        return freshness == null ? 0 : freshness.readClockNs() - getConfirmedNs(freshness);
+        return freshness == null ? 0 : nowNs - getConfirmedNs(freshness);
     }
 
     /** Returns the monotonic time after which the book is stale for its age, unless it is confirmed again. */

@@ -39,8 +39,8 @@ public final class FeedClient implements AutoCloseable {
     /** Bounds the scans of a client whose books expire one after another. */
     private static final long MIN_EXPIRY_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(20);
 
-    /** The list's scratch memory is shared, so that it stays in the CPU cache when a thread has many clients. */
-    private static final ThreadLocal<PackedBookList> BOOK_LIST = ThreadLocal.withInitial(PackedBookList::new);
+    /** Shared, so that it stays in the CPU cache when a thread has many clients. */
+    private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
 
     private final EventLoop loop;
     private final FeedOptions options;
@@ -50,9 +50,6 @@ public final class FeedClient implements AutoCloseable {
     private final RetransmissionAllowance retransmissionAllowance;
     private final FeedConnector connector;
     private final Long2ObjectHashMap<Subscription> subscriptions = new Long2ObjectHashMap<>();
-    private final PackedBooksDecoder booksDecoder = new PackedBooksDecoder();
-    private final UpdateTimeDecoder updateTimeDecoder = new UpdateTimeDecoder();
-    private final BookConfirmationDecoder confirmationDecoder = new BookConfirmationDecoder();
     private final Timer expiryTimer;
 
     /** The books to prefetch, or null after the subscriptions have changed. */
@@ -74,6 +71,13 @@ public final class FeedClient implements AutoCloseable {
 
     private boolean hasExpiredBooks;
     private boolean hasSilenceMarks;
+
+    private static final class Scratch {
+        private final PackedBookList books = new PackedBookList();
+        private final PackedBooksDecoder booksDecoder = new PackedBooksDecoder();
+        private final UpdateTimeDecoder updateTimeDecoder = new UpdateTimeDecoder();
+        private final BookConfirmationDecoder confirmationDecoder = new BookConfirmationDecoder();
+    }
 
     private static final class Subscription {
         private final Book book;
@@ -233,21 +237,36 @@ public final class FeedClient implements AutoCloseable {
 
     /** Overlaps the cache misses of the books, which a thread with thousands of clients has on every read. */
     private void prefetchBooks() {
-        if (subscriptions.size() > MAX_PREFETCHED_BOOK_COUNT) {
-            return;
-        }
         if (prefetchedSubscriptions == null) {
+            if (subscriptions.size() > MAX_PREFETCHED_BOOK_COUNT) {
+                return;
+            }
             prefetchedSubscriptions = subscriptions.values().toArray(Subscription[]::new);
         }
         for (Subscription subscription : prefetchedSubscriptions) {
             loadedSum += subscription.book.getBids().loadLevels()
-                    + subscription.book.getAsks().loadLevels();
+                    + subscription.book.getAsks().loadLevels()
+                    + subscription.book.getImbalance().getSurplus();
         }
     }
 
+    /** A search of the prefetched books saves the cache misses of the map. */
+    private @Nullable Subscription findSubscription(long symbol) {
+        if (prefetchedSubscriptions == null) {
+            return subscriptions.get(symbol);
+        }
+        for (Subscription subscription : prefetchedSubscriptions) {
+            if (subscription.book.getSymbol() == symbol) {
+                return subscription;
+            }
+        }
+        return null;
+    }
+
     private void onBooks(Connection connection, Frame frame) {
-        PackedBookList books = BOOK_LIST.get();
-        frame.decode(booksDecoder);
+        Scratch scratch = SCRATCH.get();
+        PackedBookList books = scratch.books;
+        PackedBooksDecoder booksDecoder = frame.decode(scratch.booksDecoder);
         books.loadPayload(
                 frame.getBuffer(), frame.getPayloadOffset(booksDecoder), frame.getPayloadLength(booksDecoder));
         // The listener may close this client.
@@ -257,7 +276,7 @@ public final class FeedClient implements AutoCloseable {
     }
 
     private void onUpdate(PackedBookList update) {
-        Subscription subscription = subscriptions.get(update.getSymbol());
+        Subscription subscription = findSubscription(update.getSymbol());
         if (subscription == null) {
             if (!subscribedToAll) {
                 return;
@@ -532,9 +551,11 @@ public final class FeedClient implements AutoCloseable {
             switch (frame.getType()) {
                 case PackedBooksDecoder.TEMPLATE_ID -> onBooks(connection, frame);
                 case UpdateTimeDecoder.TEMPLATE_ID ->
-                    onUpdateTime(connection, frame.decode(updateTimeDecoder).timeNs());
+                    onUpdateTime(
+                            connection,
+                            frame.decode(SCRATCH.get().updateTimeDecoder).timeNs());
                 case BookConfirmationDecoder.TEMPLATE_ID ->
-                    onConfirmation(connection, frame.decode(confirmationDecoder));
+                    onConfirmation(connection, frame.decode(SCRATCH.get().confirmationDecoder));
                 case SubscribeRejectedDecoder.TEMPLATE_ID -> onRejected(frame.decode(new SubscribeRejectedDecoder()));
                 case DatagramOfferDecoder.TEMPLATE_ID -> getNegotiator(frame).onOffer(frame);
                 case DatagramsStartedDecoder.TEMPLATE_ID -> getNegotiator(frame).onStarted();

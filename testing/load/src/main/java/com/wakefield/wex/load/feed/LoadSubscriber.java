@@ -1,7 +1,6 @@
 package com.wakefield.wex.load.feed;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.wakefield.wex.checker.history.BookDigest;
 import com.wakefield.wex.checker.history.HistoryWriter;
@@ -19,11 +18,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
-import org.agrona.collections.LongHashSet;
 
 /** One subscriber of a load run. It records every book, measures how far behind it is, and stalls if planned to. */
 final class LoadSubscriber implements FeedListener {
     private static final long NO_SEQUENCE = -1;
+    private static final long CURRENT_BIT = 1;
+    private static final long NANOS_PER_MICRO = 1_000;
 
     private final SubscriberThread thread;
     private final EventLoop loop;
@@ -33,8 +33,11 @@ final class LoadSubscriber implements FeedListener {
     private final long allowanceNs;
     private final FeedClient client;
     private final Timer stallTimer;
-    private final Long2LongHashMap currentSequences = new Long2LongHashMap(NO_SEQUENCE);
-    private final LongHashSet currentSymbols = new LongHashSet();
+
+    /** By symbol, the last sequence that was not marked as stale, above a bit that is set while the book is current. */
+    private final Long2LongHashMap bookStates = new Long2LongHashMap(NO_SEQUENCE << 1);
+
+    private int imageCount;
 
     private List<Book> finalBooks = List.of();
     private boolean stalled;
@@ -120,9 +123,9 @@ final class LoadSubscriber implements FeedListener {
             return;
         }
 
-        long previousSequence = currentSequences.put(book.getSymbol(), book.getSequence());
-        if (previousSequence == NO_SEQUENCE
-                && currentSequences.size() == plan.symbols().size()) {
+        long previousSequence =
+                bookStates.put(book.getSymbol(), (book.getSequence() << 1) | (stale ? 0 : CURRENT_BIT)) >> 1;
+        if (previousSequence == NO_SEQUENCE && ++imageCount == plan.symbols().size()) {
             thread.onSubscriberConnected();
         }
         if (previousSequence < book.getSequence() && changedSinceNs != 0) {
@@ -149,12 +152,12 @@ final class LoadSubscriber implements FeedListener {
     /** Returns whether {@code book} is stale at the loop's time, which is also that of the records. */
     private boolean recordStaleChange(Book book) {
         boolean stale = book.isMarkedStale() || loop.getNowNs() > book.getExpiryNs();
-        if (stale && currentSymbols.remove(book.getSymbol())) {
+        long state = bookStates.get(book.getSymbol());
+        if (stale == ((state & CURRENT_BIT) != 0)) {
+            bookStates.put(book.getSymbol(), state ^ CURRENT_BIT);
             // The book has been stale since its age passed the limit, whether or not this thread ran then.
             history.recordStaleMark(
-                    plan.index(), book.getSymbol(), true, Math.min(loop.getNowNs(), book.getExpiryNs()));
-        } else if (!stale && currentSymbols.add(book.getSymbol())) {
-            history.recordStaleMark(plan.index(), book.getSymbol(), false, loop.getNowNs());
+                    plan.index(), book.getSymbol(), stale, Math.min(loop.getNowNs(), book.getExpiryNs()));
         }
         return stale;
     }
@@ -170,10 +173,10 @@ final class LoadSubscriber implements FeedListener {
     }
 
     private void measureLag(Book book, long previousSequence, long changedSinceNs) {
-        long wallClockNs = loop.getClock().getWallClockNs();
+        long wallClockNs = thread.getWallClockNs();
         if (thread.isInPeak()) {
-            statistics.stalenessUs.recordValue(NANOSECONDS.toMicros(Math.max(0, wallClockNs - changedSinceNs)));
-            statistics.ageUs.recordValue(NANOSECONDS.toMicros(book.getAgeNs()));
+            statistics.stalenessUs.recordValue(Math.max(0, wallClockNs - changedSinceNs) / NANOS_PER_MICRO);
+            statistics.ageUs.recordValue(book.getAgeNs(loop.getNowNs()) / NANOS_PER_MICRO);
         }
         if (changedSinceNs < catchUpStartNs) {
             statistics.recordCatchUp(

@@ -53,6 +53,7 @@ final class SubscriberThread {
     private final CompletableFuture<Void> ended;
     private BooleanSupplier hasInjectedOutage = () -> false;
     private long unreadRecordedUntilNs;
+    private long wallClockOffsetNs;
     private int connectedCount;
     private String lastError = "the relays have no current books";
     private long peakEndNs;
@@ -70,7 +71,7 @@ final class SubscriberThread {
         String name = "subscribers-" + plans.get(0).index();
         this.plans = plans;
         this.maxDatagramSubscriberCount = (int) (datagramShare * plans.size());
-        this.platform = new ThrottledPlatform(getGroup().readBytesPerSecond(), this::recordUnreadTime);
+        this.platform = new ThrottledPlatform(getGroup().readBytesPerSecond(), this::preparePoll);
         this.loop = platform.getLoop();
         this.history = HistoryFile.createWriter(outputDirectory, name, loop.getClock()::getMonotonicNs);
         this.connectTimer = loop.createTimer(() -> {
@@ -156,6 +157,11 @@ final class SubscriberThread {
         return subscribers.stream().flatMap(LoadSubscriber::getBooks);
     }
 
+    /** Returns the loop's time on the wall clock, without reading a clock. */
+    long getWallClockNs() {
+        return loop.getNowNs() + wallClockOffsetNs;
+    }
+
     boolean isInPeak() {
         return inPeak;
     }
@@ -208,6 +214,12 @@ final class SubscriberThread {
             subscribers.add(new LoadSubscriber(
                     this, plan, plan.createOptions(cluster, credentials).withTransport(transport)));
         }
+    }
+
+    /** A pause between the two clock reads can only make the next updates seem older. */
+    private void preparePoll() {
+        recordUnreadTime();
+        wallClockOffsetNs = loop.getClock().getWallClockNs() - loop.getNowNs();
     }
 
     private void recordInterruptions() {
