@@ -40,6 +40,7 @@ import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.datagram.DatagramBuffer;
+import com.wakefield.wex.transport.datagram.DatagramKey;
 import com.wakefield.wex.transport.datagram.DatagramSocket;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
@@ -49,7 +50,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import javax.crypto.SecretKey;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
 
@@ -126,7 +126,7 @@ final class DatagramFuzzTarget implements FuzzTarget {
         DatagramOfferDecoder offer = waitForMessage(simulation, connection, DatagramOfferDecoder::new);
         byte[] serverNonce = ZERO_NONCE.clone();
         offer.getServerNonce(serverNonce, 0, serverNonce.length);
-        SecretKey key = buffer.deriveKey(credentials.password(), serverNonce, ZERO_NONCE);
+        DatagramKey key = buffer.deriveKey(credentials.password(), serverNonce, ZERO_NONCE);
         DatagramSocket socket =
                 probed.peerProcess.getLoop().getNetwork().connectDatagramSocket(probed.getEndpoint(Service.FEED));
         buffer.startDatagram(new DatagramHelloEncoder()).sessionId(offer.sessionId());
@@ -163,7 +163,7 @@ final class DatagramFuzzTarget implements FuzzTarget {
             byte[] clientNonce = ZERO_NONCE.clone();
             waitForMessage(simulation, connection, OpenDatagramsDecoder::new)
                     .getClientNonce(clientNonce, 0, clientNonce.length);
-            SecretKey key = buffer.deriveKey(CREDENTIALS.password(), ZERO_NONCE, clientNonce);
+            DatagramKey key = buffer.deriveKey(CREDENTIALS.password(), ZERO_NONCE, clientNonce);
             connection.send(encode(new DatagramOfferEncoder(), offer -> {}));
             simulation.runFor(STEP_DURATION);
             SocketAddress address = requireNonNull(buffer.receive(socket));
@@ -181,7 +181,7 @@ final class DatagramFuzzTarget implements FuzzTarget {
     }
 
     private void sendDatagram(
-            int flags, UnsafeBuffer datagram, DatagramSocket socket, SocketAddress target, SecretKey key) {
+            int flags, UnsafeBuffer datagram, DatagramSocket socket, SocketAddress target, DatagramKey key) {
         if ((flags & UNTAGGED_FLAG) != 0) {
             socket.send(ByteBuffer.wrap(datagram.byteArray()), target);
         } else {

@@ -19,8 +19,8 @@ import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
 import com.wakefield.wex.transport.datagram.DatagramBuffer;
+import com.wakefield.wex.transport.datagram.DatagramKey;
 import com.wakefield.wex.transport.datagram.DatagramSocket;
-import javax.crypto.SecretKey;
 
 /**
  * Reads and acknowledges the datagrams of one offer. It accepts only increasing sequences, so duplicates and replays
@@ -85,7 +85,7 @@ final class DatagramReceiver {
     private final Connection connection;
     private final DatagramSocket socket;
     private final long sessionId;
-    private final SecretKey key;
+    private final DatagramKey key;
     private final long requestIntervalNs;
     private final Timer ackTimer;
     private final Timer silenceTimer;

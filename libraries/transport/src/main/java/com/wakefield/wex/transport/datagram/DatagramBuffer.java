@@ -7,8 +7,8 @@ import com.wakefield.wex.protocol.ProtocolException;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
 import javax.crypto.Mac;
-import javax.crypto.SecretKey;
 import javax.crypto.spec.SecretKeySpec;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -28,8 +28,12 @@ public final class DatagramBuffer {
 
     private static final String ALGORITHM = "HmacSHA256";
     private static final byte[] KEY_LABEL = "wex-datagram".getBytes(UTF_8);
+    private static final int BLOCK_LENGTH = 64;
+    private static final long INNER_PADDING = 0x3636_3636_3636_3636L;
+    private static final long OUTER_PADDING = 0x5c5c_5c5c_5c5c_5c5cL;
 
-    private final Mac mac;
+    private final MessageDigest sha256;
+    private final ByteBuffer keyBlock = ByteBuffer.allocate(BLOCK_LENGTH);
     private final byte[] digest;
     private final byte[] bytes = new byte[MAX_LENGTH];
     private final ByteBuffer byteBuffer = ByteBuffer.wrap(bytes);
@@ -40,19 +44,24 @@ public final class DatagramBuffer {
 
     public DatagramBuffer() {
         try {
-            mac = Mac.getInstance(ALGORITHM);
+            sha256 = MessageDigest.getInstance("SHA-256");
         } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("the JDK does not provide " + ALGORITHM, e);
+            throw new IllegalStateException("the JDK does not provide SHA-256", e);
         }
-        digest = new byte[mac.getMacLength()];
+        digest = new byte[sha256.getDigestLength()];
     }
 
     /** Returns a session's key, which both ends compute, so that it never crosses the network. */
-    public SecretKey deriveKey(String password, byte[] serverNonce, byte[] clientNonce) {
-        initializeMac(new SecretKeySpec(password.getBytes(UTF_8), ALGORITHM));
-        mac.update(KEY_LABEL);
-        mac.update(serverNonce);
-        return new SecretKeySpec(mac.doFinal(clientNonce), ALGORITHM);
+    public DatagramKey deriveKey(String password, byte[] serverNonce, byte[] clientNonce) {
+        try {
+            Mac mac = Mac.getInstance(ALGORITHM);
+            mac.init(new SecretKeySpec(password.getBytes(UTF_8), ALGORITHM));
+            mac.update(KEY_LABEL);
+            mac.update(serverNonce);
+            return new DatagramKey(mac.doFinal(clientNonce));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("cannot derive a key with " + ALGORITHM, e);
+        }
     }
 
     /** Discards the contents, and appends the first message of a new datagram. */
@@ -73,7 +82,7 @@ public final class DatagramBuffer {
     }
 
     /** Appends the tag and sends the datagram; see {@link DatagramSocket#send}. */
-    public void send(DatagramSocket socket, @Nullable SocketAddress target, SecretKey key) {
+    public void send(DatagramSocket socket, @Nullable SocketAddress target, DatagramKey key) {
         computeDigest(key);
         System.arraycopy(digest, 0, bytes, framesLength, TAG_LENGTH);
         socket.send(byteBuffer.limit(framesLength + TAG_LENGTH).position(0), target);
@@ -88,7 +97,7 @@ public final class DatagramBuffer {
     }
 
     /** Returns whether the received datagram has the tag of {@code key}. The comparison takes constant time. */
-    public boolean isAuthentic(SecretKey key) {
+    public boolean isAuthentic(DatagramKey key) {
         if (framesLength < Frame.HEADER_LENGTH) {
             return false;
         }
@@ -127,21 +136,20 @@ public final class DatagramBuffer {
         return framesLength;
     }
 
-    private void computeDigest(SecretKey key) {
-        initializeMac(key);
-        mac.update(bytes, 0, framesLength);
-        try {
-            mac.doFinal(digest, 0);
-        } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("cannot compute an " + ALGORITHM + " digest", e);
-        }
+    /** RFC 2104 over the JDK's SHA-256, because {@link Mac} allocates for each datagram. */
+    private void computeDigest(DatagramKey key) {
+        hashWithKey(key, INNER_PADDING, bytes, framesLength);
+        hashWithKey(key, OUTER_PADDING, digest, digest.length);
     }
 
-    private void initializeMac(SecretKey key) {
+    private void hashWithKey(DatagramKey key, long padding, byte[] input, int length) {
+        key.writePaddedBlock(keyBlock, padding);
+        sha256.update(keyBlock.array());
+        sha256.update(input, 0, length);
         try {
-            mac.init(key);
+            sha256.digest(digest, 0, digest.length);
         } catch (GeneralSecurityException e) {
-            throw new IllegalStateException("cannot use the key for " + ALGORITHM, e);
+            throw new IllegalStateException("cannot compute a SHA-256 digest", e);
         }
     }
 }

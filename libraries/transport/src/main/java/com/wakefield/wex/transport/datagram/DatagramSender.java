@@ -5,7 +5,6 @@ import com.wakefield.wex.transport.Worker;
 import java.net.SocketAddress;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.LinkedBlockingDeque;
-import javax.crypto.SecretKey;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -39,7 +38,7 @@ public final class DatagramSender implements Agent {
     }
 
     /** Queues a copy of the frames of {@code datagram}, until {@link #doWork} at the latest. */
-    public void send(DatagramBuffer datagram, SocketAddress target, SecretKey key) {
+    public void send(DatagramBuffer datagram, SocketAddress target, DatagramKey key) {
         batch.addDatagram(datagram, target, key);
         if (batch.count == BATCH_CAPACITY) {
             handOffBatch();
@@ -78,7 +77,7 @@ public final class DatagramSender implements Agent {
         private final UnsafeBuffer frames = new UnsafeBuffer(new byte[BATCH_CAPACITY * DatagramBuffer.MAX_LENGTH]);
         private final int[] offsets = new int[BATCH_CAPACITY + 1];
         private final SocketAddress[] targets = new SocketAddress[BATCH_CAPACITY];
-        private final SecretKey[] keys = new SecretKey[BATCH_CAPACITY];
+        private final DatagramKey[] keys = new DatagramKey[BATCH_CAPACITY];
         private int count;
 
         @SuppressWarnings("UnusedVariable") // Storing the sum stops the JIT compiler from removing the loads.
@@ -93,7 +92,7 @@ public final class DatagramSender implements Agent {
             }
         }
 
-        private void addDatagram(DatagramBuffer datagram, SocketAddress target, SecretKey key) {
+        private void addDatagram(DatagramBuffer datagram, SocketAddress target, DatagramKey key) {
             offsets[count + 1] = offsets[count] + datagram.copyFramesTo(frames, offsets[count]);
             targets[count] = target;
             keys[count++] = key;
@@ -105,7 +104,7 @@ public final class DatagramSender implements Agent {
             // The cache misses of the sessions' addresses and keys overlap here, which they cannot between system
             // calls.
             for (int index = 0; index < datagramCount; index++) {
-                loadedSum += targets[index].hashCode() + keys[index].hashCode();
+                loadedSum += targets[index].hashCode() + (keys[index].load() ? 1 : 0);
             }
             for (int index = 0; index < datagramCount; index++) {
                 output.clear();

@@ -1,5 +1,6 @@
 package com.wakefield.wex.transport.datagram;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.protocol.codec.FeedPingDecoder;
@@ -9,13 +10,16 @@ import com.wakefield.wex.transport.system.SystemPlatform;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.LongStream;
-import javax.crypto.SecretKey;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
 
 /** A real sender thread, on a mock socket that receives what it has sent. */
@@ -25,7 +29,7 @@ class DatagramSenderTest implements DatagramSocket {
 
     private final Queue<ByteBuffer> sentDatagrams = new ConcurrentLinkedQueue<>();
     private final DatagramBuffer buffer = new DatagramBuffer();
-    private final List<SecretKey> keys = List.of(
+    private final List<DatagramKey> keys = List.of(
             buffer.deriveKey("first", new byte[16], new byte[16]),
             buffer.deriveKey("second", new byte[16], new byte[16]));
 
@@ -50,6 +54,25 @@ class DatagramSenderTest implements DatagramSocket {
         }
         assertThat(positions)
                 .isEqualTo(LongStream.range(0, DATAGRAM_COUNT).boxed().toList());
+    }
+
+    @Test
+    void shouldAppendTheStartOfTheStandardHmac() throws GeneralSecurityException {
+        byte[] keyBytes = computeHmac("first".getBytes(UTF_8), Arrays.copyOf("wex-datagram".getBytes(UTF_8), 12 + 32));
+        buffer.startDatagram(new FeedPingEncoder()).position(7);
+
+        buffer.send(this, TARGET, keys.get(0));
+
+        byte[] datagram = sentDatagrams.remove().array();
+        int framesLength = datagram.length - DatagramBuffer.TAG_LENGTH;
+        assertThat(computeHmac(keyBytes, Arrays.copyOf(datagram, framesLength)))
+                .startsWith(Arrays.copyOfRange(datagram, framesLength, datagram.length));
+    }
+
+    private static byte[] computeHmac(byte[] key, byte[] message) throws GeneralSecurityException {
+        Mac mac = Mac.getInstance("HmacSHA256");
+        mac.init(new SecretKeySpec(key, "HmacSHA256"));
+        return mac.doFinal(message);
     }
 
     @Override

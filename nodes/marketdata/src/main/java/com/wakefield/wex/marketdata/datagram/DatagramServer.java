@@ -15,12 +15,12 @@ import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.datagram.DatagramBuffer;
+import com.wakefield.wex.transport.datagram.DatagramKey;
 import com.wakefield.wex.transport.datagram.DatagramSender;
 import com.wakefield.wex.transport.datagram.DatagramSocket;
 import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.List;
-import javax.crypto.SecretKey;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** A node's UDP port, which all of its {@link DatagramSession}s share; see docs/feed-datagrams.md. */
@@ -75,7 +75,7 @@ public final class DatagramServer {
             sessionId++;
         }
         offer.sessionId(sessionId).putServerNonce(serverNonce, 0, serverNonce.length);
-        SecretKey key = output.deriveKey(password, serverNonce, clientNonce);
+        DatagramKey key = output.deriveKey(password, serverNonce, clientNonce);
         DatagramSession session = new DatagramSession(this, loop, sessionId, key, subscriber, listener);
         sessionsById.put(sessionId, session);
         return session;
@@ -112,14 +112,14 @@ public final class DatagramServer {
     }
 
     /** The challenge is as long as the hello, so that a forged source address amplifies nothing. */
-    void sendChallenge(long token, SocketAddress target, SecretKey key) {
+    void sendChallenge(long token, SocketAddress target, DatagramKey key) {
         output.startDatagram(new AddressChallengeEncoder()).token(token);
         output.send(firstSocket, target, key);
         sentCount++;
     }
 
     /** Sends the messages that have been appended to {@link #getFrames}. */
-    void sendFrames(long sessionId, long sequence, long requiredMask, SocketAddress target, SecretKey key) {
+    void sendFrames(long sessionId, long sequence, long requiredMask, SocketAddress target, DatagramKey key) {
         output.startDatagram(headerEncoder).sequence(sequence).requiredMask(requiredMask);
         frames.flushTo(output);
         if (senders.isEmpty()) {

@@ -18,8 +18,8 @@ import com.wakefield.wex.protocol.codec.FeedPongEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.datagram.DatagramBuffer;
+import com.wakefield.wex.transport.datagram.DatagramKey;
 import java.net.SocketAddress;
-import javax.crypto.SecretKey;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +83,7 @@ public final class DatagramSession implements UpdateSink {
     private final EventLoop loop;
     private final BookFrames frames;
     private final long sessionId;
-    private final SecretKey key;
+    private final DatagramKey key;
     private final SubscriberSession subscriber;
     private final Listener listener;
     private @Nullable SocketAddress address;
@@ -111,7 +111,7 @@ public final class DatagramSession implements UpdateSink {
             DatagramServer server,
             EventLoop loop,
             long sessionId,
-            SecretKey key,
+            DatagramKey key,
             SubscriberSession subscriber,
             Listener listener) {
         this.server = server;
@@ -210,7 +210,7 @@ public final class DatagramSession implements UpdateSink {
         listener.sendRejection(symbol, reason);
     }
 
-    SecretKey getKey() {
+    DatagramKey getKey() {
         return key;
     }
 
