@@ -36,6 +36,12 @@
     </dependency>
     <dependency>
       <groupId>com.wakefield.wex</groupId>
+      <artifactId>wex-cli</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.wakefield.wex</groupId>
       <artifactId>wex-checker</artifactId>
       <version>${project.version}</version>
     </dependency>

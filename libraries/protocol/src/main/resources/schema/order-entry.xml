@@ -181,6 +181,9 @@
   <sbe:message name="GatewayFailure" id="99" sinceVersion="4"
     description="From a member, before its login. The payload is the host:port of the gateway that has failed it."/>
 
+  <sbe:message name="SiteToken" id="197" sinceVersion="4"
+    description="From a gateway of an exchange with two sites. A member returns the last payload before each Login."/>
+
   <sbe:message name="TimeRequest" id="27" sinceVersion="4" description="From a member that states deadlines.">
     <field name="clientTimeNs" id="1" type="int64"/>
   </sbe:message>

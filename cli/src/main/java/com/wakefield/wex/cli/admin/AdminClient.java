@@ -2,7 +2,6 @@ package com.wakefield.wex.cli.admin;
 
 import com.wakefield.wex.admin.AdminConnection;
 import com.wakefield.wex.admin.Operation;
-import com.wakefield.wex.admin.Replies;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.config.ClusterDirectory;
@@ -40,11 +39,6 @@ public final class AdminClient implements AutoCloseable {
         this.configClient = new ConfigClient(this, localVersion, acceptsDay);
         this.operator = operator;
         this.timeout = timeout;
-    }
-
-    /** Returns a client of the same operator and configuration whose requests time out after {@code newTimeout}. */
-    public AdminClient copyWithTimeout(Duration newTimeout) {
-        return new AdminClient(getVersion(), operator, newTimeout);
     }
 
     /** Returns the local cluster directory, brought up to date from the replicas. */
@@ -130,9 +124,24 @@ public final class AdminClient implements AutoCloseable {
         return callNodesUntil(nodes, operation, request, replies -> false);
     }
 
+    /** Like {@link #callNodes(List, Operation, Record)}, with another timeout than the client's. */
+    public <Q extends Record, R extends Record> NodeReplies<R> callNodes(
+            List<NodeConfig> nodes, Operation<Q, R> operation, Q request, Duration callTimeout) {
+        return sendRequests(nodes, operation, request, replies -> false, callTimeout);
+    }
+
     /** Like {@link #callNodes}, but does not wait for the other nodes once the replies so far are sufficient. */
     public <Q extends Record, R extends Record> NodeReplies<R> callNodesUntil(
             List<NodeConfig> nodes, Operation<Q, R> operation, Q request, Predicate<Map<NodeConfig, R>> isSufficient) {
+        return sendRequests(nodes, operation, request, isSufficient, timeout);
+    }
+
+    private <Q extends Record, R extends Record> NodeReplies<R> sendRequests(
+            List<NodeConfig> nodes,
+            Operation<Q, R> operation,
+            Q request,
+            Predicate<Map<NodeConfig, R>> isSufficient,
+            Duration callTimeout) {
         List<AdminConnection> connections = new ArrayList<>();
         Map<NodeConfig, CompletableFuture<R>> futures = new LinkedHashMap<>();
         for (NodeConfig node : nodes) {
@@ -140,13 +149,13 @@ public final class AdminClient implements AutoCloseable {
             connections.add(connection);
             futures.put(node, connection.sendRequest(operation, request));
         }
-        long deadlineNs = loop.getClock().getMonotonicNs() + timeout.toNanos();
+        long deadlineNs = loop.getClock().getMonotonicNs() + callTimeout.toNanos();
         loop.runUntil(
                 () -> loop.getNowNs() > deadlineNs
                         || futures.values().stream().allMatch(CompletableFuture::isDone)
-                        || isSufficient.test(collectReplies(futures).replies()),
+                        || isSufficient.test(NodeReplies.collectReplies(futures).replies()),
                 0);
-        NodeReplies<R> result = collectReplies(futures);
+        NodeReplies<R> result = NodeReplies.collectReplies(futures);
         connections.forEach(AdminConnection::close);
         return result;
     }
@@ -162,20 +171,5 @@ public final class AdminClient implements AutoCloseable {
                 .filter(candidate -> candidate.username().equals(operator.username()))
                 .findFirst()
                 .orElse(operator);
-    }
-
-    private <R> NodeReplies<R> collectReplies(Map<NodeConfig, CompletableFuture<R>> futures) {
-        Map<NodeConfig, R> replies = new LinkedHashMap<>();
-        Map<NodeConfig, String> failures = new LinkedHashMap<>();
-        futures.forEach((node, future) -> {
-            if (!future.isDone()) {
-                failures.put(node, "no reply");
-            } else if (future.isCompletedExceptionally()) {
-                failures.put(node, Replies.describeFailure(future));
-            } else {
-                replies.put(node, future.join());
-            }
-        });
-        return new NodeReplies<>(replies, failures);
     }
 }

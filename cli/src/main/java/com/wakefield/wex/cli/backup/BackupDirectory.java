@@ -97,7 +97,7 @@ record BackupDirectory(Path path) {
     }
 
     /** Returns the files of a replica set or of the configuration, without those that file managers add. */
-    List<Path> listFiles(String directoryName) {
+    private List<Path> listFiles(String directoryName) {
         Path directory = path.resolve(directoryName);
         return new FileSystemDisk(directory)
                 .listFiles().stream()

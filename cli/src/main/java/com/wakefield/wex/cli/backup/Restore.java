@@ -1,7 +1,6 @@
 package com.wakefield.wex.cli.backup;
 
 import com.wakefield.wex.config.Account;
-import com.wakefield.wex.config.AtomicFile;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ClusterFile;
@@ -10,17 +9,12 @@ import com.wakefield.wex.config.CredentialsFile;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.OperatorsFile;
 import com.wakefield.wex.config.SiteFile;
-import com.wakefield.wex.replication.DataDirectory;
-import com.wakefield.wex.replication.StartRecord;
 import com.wakefield.wex.replication.backup.OperatorFork;
-import com.wakefield.wex.replication.log.DataIdentity;
+import com.wakefield.wex.replication.backup.ReplicaRestore;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.transport.Credentials;
-import com.wakefield.wex.transport.DiskTree;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -31,13 +25,6 @@ import java.util.function.Consumer;
 
 /** Writes a verified backup to a cluster directory. It is safe to repeat after a crash at any step. */
 record Restore(BackupDirectory backup, RestoreTarget target, ClusterFile clusterFile, Consumer<String> progress) {
-    /** Returns the replica of each set that gets the data. The other two fetch it when they start. */
-    static List<NodeConfig> listSources(ClusterConfig config) {
-        return config.listReplicaSets().stream()
-                .map(replicas -> replicas.get(0))
-                .toList();
-    }
-
     void writeCluster(OperatorFork fork) throws IOException {
         BackupConfig backupConfig = new BackupConfig(backup.getConfigPath());
         List<String> newUsernames = new ArrayList<>();
@@ -52,10 +39,7 @@ record Restore(BackupDirectory backup, RestoreTarget target, ClusterFile cluster
         writeReferenceData(backupConfig.readFiles());
         CredentialsFile.write(target.path().resolve(CredentialsFile.NAME), accounts);
         OperatorsFile.write(target.path().resolve(OperatorsFile.NAME), operators);
-        ClusterConfig config = cluster.loadConfig();
-        for (List<NodeConfig> replicas : config.listReplicaSets()) {
-            writeReplicaSet(cluster, config, replicas, fork);
-        }
+        writeReplicas(cluster, fork);
         progress.accept("the replaced files are in "
                 + target.finishRestore(clusterFile, backup.computeId(), fork.recoveryNumber()));
         if (!newUsernames.isEmpty()) {
@@ -72,38 +56,18 @@ record Restore(BackupDirectory backup, RestoreTarget target, ClusterFile cluster
         new ConfigFiles(Math.max(files.revision() + 1, System.currentTimeMillis()), texts).write(target.path());
     }
 
-    private void writeReplicaSet(
-            ClusterDirectory cluster, ClusterConfig config, List<NodeConfig> replicas, OperatorFork fork)
-            throws IOException {
-        DataIdentity identity = DataIdentity.forNode(config, replicas.get(0));
-        // A data root outside the cluster directory may not reach the hosts with it.
-        StartRecord.markAsStarted(
-                new FileSystemDisk(cluster.path()).openSubdirectory(ClusterDirectory.START_RECORD_DIRECTORY_NAME),
-                identity);
-        for (NodeConfig replica : replicas) {
-            Path directory = cluster.getDataDirectory(replica);
-            DiskTree disk = new FileSystemDisk(cluster.getDataRoot()).openSubdirectory(replica.name());
-            disk.listFiles().forEach(disk::delete);
-            boolean isSource = listSources(config).contains(replica);
-            if (isSource) {
-                copyFiles(backup.listFiles(identity.owner()), directory);
-            }
-            DataDirectory.assignIdentity(disk, identity, LogSizes.DEFAULTS);
-            DataDirectory.requireRecovery(disk, fork.recoveryNumber());
-            if (isSource) {
-                fork.appendToJournal(
-                        disk, LogSizes.DEFAULTS, config, replica, Instant.EPOCH.until(Instant.now(), ChronoUnit.NANOS));
-            }
-            disk.syncDirectory();
-        }
-    }
-
-    private static void copyFiles(List<Path> files, Path directory) throws IOException {
-        for (Path file : files) {
-            // Files.copy(Path, Path) would keep the permissions of a read-only backup.
-            try (AtomicFile copy = new AtomicFile(directory.resolve(file.getFileName()))) {
-                Files.copy(file, copy.getOutput());
-                copy.commit();
+    private void writeReplicas(ClusterDirectory cluster, OperatorFork fork) {
+        ClusterConfig config = cluster.loadConfig();
+        ReplicaRestore restore = new ReplicaRestore(
+                config, LogSizes.DEFAULTS, fork, Instant.EPOCH.until(Instant.now(), ChronoUnit.NANOS));
+        for (List<NodeConfig> replicas : config.listReplicaSets()) {
+            for (NodeConfig replica : replicas) {
+                restore.writeReplica(
+                        replica,
+                        new FileSystemDisk(backup.path().resolve(config.getReplicaSetName(replica))),
+                        new FileSystemDisk(cluster.getDataRoot()).openSubdirectory(replica.name()),
+                        new FileSystemDisk(cluster.path())
+                                .openSubdirectory(ClusterDirectory.START_RECORD_DIRECTORY_NAME));
             }
         }
     }

@@ -19,6 +19,7 @@ import com.wakefield.wex.launcher.DirectoryOption;
 import com.wakefield.wex.launcher.LocalCluster;
 import com.wakefield.wex.launcher.LoopbackPorts;
 import com.wakefield.wex.replication.backup.OperatorFork;
+import com.wakefield.wex.replication.backup.ReplicaRestore;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -183,7 +184,7 @@ public final class RestoreCommand implements Callable<Integer> {
         if (directory.getNodes().stream().allMatch(node -> node.host().equals(LoopbackPorts.HOST))) {
             LocalCluster.createDetached(directory).startNodes(Duration.ofSeconds(timeoutSeconds), this::printProgress);
         } else {
-            for (NodeConfig source : Restore.listSources(version.config())) {
+            for (NodeConfig source : ReplicaRestore.listSources(version.config())) {
                 printProgress(source.host() + " needs " + directory.getDataDirectory(source));
             }
             printProgress("copy " + directory.path() + " to each host and run there: wex node --dir D --host HOST");

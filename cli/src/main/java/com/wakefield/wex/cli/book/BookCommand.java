@@ -12,7 +12,6 @@ import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.EnumNames;
-import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.SiteFile;
 import com.wakefield.wex.launcher.DirectoryOption;
 import com.wakefield.wex.marketdata.FeedTopology;
@@ -27,7 +26,6 @@ import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.io.PrintWriter;
-import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -72,11 +70,8 @@ public final class BookCommand implements Runnable, FeedListener {
         Account account = cluster.getAccounts(AccessProtocol.FEED).stream()
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("credentials.csv has no account with protocol feed"));
-        List<Endpoint> relays = new ArrayList<>(new FeedTopology(cluster).getEdgeRelays(0));
-        ClusterConfig otherSite = ClusterConfig.describeTopology(SiteFile.readOtherNodes(directoryOption.getPath()));
-        if (!otherSite.getNodes(NodeKind.RELAY).isEmpty()) {
-            relays.addAll(new FeedTopology(otherSite).getEdgeRelays(0));
-        }
+        List<Endpoint> relays =
+                new FeedTopology(cluster).getEdgeRelays(0, SiteFile.readOtherNodes(directoryOption.getPath()));
         FeedOptions options =
                 new FeedOptions(relays, account.credentials(), cluster.tradingDay(), new Conflation(depth, intervalMs));
         try (EventLoop loop = new EventLoop(new SystemPlatform());

@@ -55,7 +55,7 @@ record SetHandover(NodeConfig source, JournalCut cut, boolean lossless) {
         if (lossless) {
             return "nothing";
         }
-        return cut.endPosition() == 0
+        return cut.lastEntryNs() == 0
                 ? "anything of this day"
                 : "anything after " + Timestamps.format(cut.lastEntryNs());
     }

@@ -1,15 +1,16 @@
 package com.wakefield.wex.cli.site;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.admin.ConfigOperations;
 import com.wakefield.wex.admin.Empty;
 import com.wakefield.wex.admin.Operation;
 import com.wakefield.wex.admin.OperationException;
-import com.wakefield.wex.cli.admin.AdminClient;
 import com.wakefield.wex.cli.admin.NodeReplies;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.transport.Clock;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,8 +19,8 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /** Sends the requests of a promotion to the nodes of one site. */
-record SiteClient(AdminClient client, List<NodeConfig> nodes) {
-    private static final long POLL_INTERVAL_MS = 100;
+record SiteClient(OperatorClient client, List<NodeConfig> nodes, Duration timeout) {
+    private static final long POLL_INTERVAL_NS = MILLISECONDS.toNanos(100);
 
     List<List<NodeConfig>> listReplicaSets() {
         return ClusterConfig.describeTopology(nodes).listReplicaSets();
@@ -46,23 +47,28 @@ record SiteClient(AdminClient client, List<NodeConfig> nodes) {
     /** Throws an {@link OperationException} unless all of {@code targets} reply. */
     <Q extends Record, R extends Record> Map<NodeConfig, R> callNodes(
             List<NodeConfig> targets, Operation<Q, R> operation, Q request) {
-        NodeReplies<R> result = client.callNodes(targets, operation, request);
+        NodeReplies<R> result = tryCallNodes(targets, operation, request);
         if (!result.failures().isEmpty()) {
             throw new OperationException(result.describeFailures() + "; repeat the command");
         }
         return result.replies();
     }
 
-    /** Polls {@code targets} until each has given a reply that meets {@code condition}, or until the timeout. */
+    <Q extends Record, R extends Record> NodeReplies<R> tryCallNodes(
+            List<NodeConfig> targets, Operation<Q, R> operation, Q request) {
+        return client.callNodes(targets, operation, request, timeout);
+    }
+
+    /** Polls {@code targets} until each has given a reply that meets {@code condition}, or for {@code duration}. */
     <R extends Record> NodeReplies<R> pollNodes(
-            List<NodeConfig> targets, Operation<Empty, R> operation, Predicate<R> condition, Duration timeout)
-            throws InterruptedException {
-        long deadlineNs = System.nanoTime() + timeout.toNanos();
+            List<NodeConfig> targets, Operation<Empty, R> operation, Predicate<R> condition, Duration duration) {
+        Clock clock = client.getClock();
+        long deadlineNs = clock.getMonotonicNs() + duration.toNanos();
         Map<NodeConfig, R> replies = new LinkedHashMap<>();
         while (true) {
             List<NodeConfig> remaining =
                     targets.stream().filter(node -> !replies.containsKey(node)).toList();
-            NodeReplies<R> result = client.callNodes(remaining, operation, new Empty());
+            NodeReplies<R> result = tryCallNodes(remaining, operation, new Empty());
             Map<NodeConfig, String> failures = new LinkedHashMap<>(result.failures());
             result.replies().forEach((node, reply) -> {
                 if (condition.test(reply)) {
@@ -71,22 +77,21 @@ record SiteClient(AdminClient client, List<NodeConfig> nodes) {
                     failures.put(node, "not ready");
                 }
             });
-            if (failures.isEmpty() || System.nanoTime() > deadlineNs) {
+            if (failures.isEmpty() || clock.getMonotonicNs() > deadlineNs) {
                 return new NodeReplies<>(replies, failures);
             }
-            Thread.sleep(POLL_INTERVAL_MS);
+            clock.sleepUntil(clock.getMonotonicNs() + POLL_INTERVAL_NS);
         }
     }
 
-    /** Like {@link #pollNodes}, but throws at the timeout, with {@code failure} before the causes. */
+    /** Like {@link #pollNodes}, but throws after {@code duration}, with {@code failure} before the causes. */
     <R extends Record> Map<NodeConfig, R> waitForNodes(
             List<NodeConfig> targets,
             Operation<Empty, R> operation,
             Predicate<R> condition,
-            Duration timeout,
-            String failure)
-            throws InterruptedException {
-        NodeReplies<R> result = pollNodes(targets, operation, condition, timeout);
+            Duration duration,
+            String failure) {
+        NodeReplies<R> result = pollNodes(targets, operation, condition, duration);
         if (!result.failures().isEmpty()) {
             throw new OperationException(failure + " (" + result.describeFailures() + ")");
         }

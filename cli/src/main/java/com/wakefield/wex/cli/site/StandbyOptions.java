@@ -17,6 +17,7 @@ import com.wakefield.wex.config.SiteFile;
 import com.wakefield.wex.launcher.LoopbackPorts;
 import com.wakefield.wex.transport.Endpoint;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -79,10 +80,10 @@ public final class StandbyOptions {
             throw new IllegalArgumentException("the standby site would share addresses with " + active.path()
                     + "; choose another --standby-base-port");
         }
-        long generation = SiteFile.find(ConfigFiles.read(active.path()))
-                .map(SiteFile::generation)
-                .orElse(1L);
-        return new SiteFile(generation, SiteFile.Role.ACTIVE, nodes);
+        return SiteFile.find(ConfigFiles.read(active.path()))
+                .map(site -> site.withOtherNodes(nodes))
+                .orElseGet(() ->
+                        new SiteFile(new SecureRandom().nextInt(Integer.MAX_VALUE), 1, SiteFile.Role.ACTIVE, nodes));
     }
 
     /** Writes the directory of the standby that the site file of {@code active} describes. */

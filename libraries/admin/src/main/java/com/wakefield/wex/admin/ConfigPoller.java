@@ -24,14 +24,14 @@ import org.slf4j.LoggerFactory;
  * Reads the configuration from the replicas of one partition after another until two of them answer, and then keeps
  * polling those. That is how a node learns of changes made while it was down or unreachable.
  */
-final class ConfigPoller {
+public final class ConfigPoller {
     private static final Logger LOG = LoggerFactory.getLogger(ConfigPoller.class);
     private static final long POLL_INTERVAL_NS = SECONDS.toNanos(2);
     private static final long MIN_RETRY_DELAY_NS = MILLISECONDS.toNanos(20);
     private static final long WARNING_DELAY_NS = SECONDS.toNanos(10);
 
     /** Receives the results, on the event loop. */
-    interface Listener {
+    public interface Listener {
         ConfigVersion getVersion();
 
         void onNewerFiles(ConfigFiles files);
@@ -61,7 +61,7 @@ final class ConfigPoller {
     /** Whether the last poll has had its quorum. */
     private boolean isIdle;
 
-    ConfigPoller(EventLoop loop, Credentials credentials, int firstPartition, Listener listener) {
+    public ConfigPoller(EventLoop loop, Credentials credentials, int firstPartition, Listener listener) {
         this.loop = loop;
         this.credentials = credentials;
         this.partition = firstPartition;

@@ -2,6 +2,7 @@ package com.wakefield.wex.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import com.wakefield.wex.admin.site.SiteMonitor;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.ConfigOrdinal;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * Keeps one node's configuration current, and answers the {@link ConfigOperations}. It runs on the loop of the
  * {@link AdminServer}, and blocks that loop while it writes files.
  */
-public final class ConfigService {
+public final class ConfigService implements SiteMonitor.ConfigHolder {
     private static final Logger LOG = LoggerFactory.getLogger(ConfigService.class);
 
     /** What nodes log in as. It is not a valid name of an operator. */
@@ -95,6 +96,7 @@ public final class ConfigService {
         return new Credentials(NODE_USERNAME, directory.readSecret());
     }
 
+    @Override
     public ConfigVersion getVersion() {
         return version;
     }
@@ -166,7 +168,7 @@ public final class ConfigService {
         }
     }
 
-    /** Stores and applies {@code files}, or throws an {@link OperationException}. {@code source} is for the log. */
+    @Override
     public void installFiles(ConfigFiles files, String source) {
         ConfigFiles oldFiles = version.files();
         try {

@@ -1,5 +1,6 @@
 package com.wakefield.wex.admin;
 
+import com.wakefield.wex.admin.site.SiteTokens;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.transport.Node;
 import java.util.function.Consumer;
@@ -21,6 +22,9 @@ public interface ManagedNode extends Node {
      * end.
      */
     default void setConfigRefresher(Consumer<Runnable> refresher) {}
+
+    /** Called once, before the event loop starts. */
+    default void setSiteTokens(SiteTokens tokens) {}
 
     /** Returns whether the node can take all clients of a peer, so that maintenance may stop that peer. */
     default boolean canReplacePeer() {

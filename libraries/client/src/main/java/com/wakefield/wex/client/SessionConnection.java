@@ -21,6 +21,8 @@ import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.SiteTokenDecoder;
+import com.wakefield.wex.protocol.codec.SiteTokenEncoder;
 import com.wakefield.wex.protocol.codec.StopSendingDecoder;
 import com.wakefield.wex.protocol.codec.StopSendingEncoder;
 import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
@@ -34,8 +36,10 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.LongArrayQueue;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a session logged in at some gateway: numbers its logins, resumes its streams and resends its requests. */
@@ -86,6 +90,9 @@ final class SessionConnection implements GatewayConnector.Handler {
     private @Nullable String authenticationFailure;
 
     private int failedAttemptCount;
+
+    /** The payload of the last {@code SiteToken}. A site that its issuer has replaced stops when it gets it. */
+    private @Nullable DirectBuffer siteToken;
 
     SessionConnection(
             EventLoop loop,
@@ -206,6 +213,9 @@ final class SessionConnection implements GatewayConnector.Handler {
         throttle.setCredit(0, loop.getNowNs());
         deadlineClock.start(connection);
         gatewayFinder.enableQueries(connection, connector.getEndpoint(), options.gateways());
+        if (siteToken != null) {
+            connection.append(new SiteTokenEncoder(), siteToken, 0, siteToken.capacity());
+        }
         positions.appendResumeMessages(connection, openingLoginNumbersByPartition::get);
         connection
                 .append(new LoginEncoder())
@@ -224,6 +234,7 @@ final class SessionConnection implements GatewayConnector.Handler {
             case ReportDecoder.TEMPLATE_ID -> onReport(frame.decode(reportDecoder));
             case StreamOpenedDecoder.TEMPLATE_ID -> onStreamOpened(frame.decode(new StreamOpenedDecoder()));
             case StreamSegmentsDecoder.TEMPLATE_ID -> positions.setHistory(frame);
+            case SiteTokenDecoder.TEMPLATE_ID -> storeSiteToken(frame);
             case LoginAcceptedDecoder.TEMPLATE_ID -> onLoginAccepted(connection, frame);
             case LoginRejectedDecoder.TEMPLATE_ID -> onLoginRejected(frame.decode(new LoginRejectedDecoder()));
             case TimeReplyDecoder.TEMPLATE_ID -> deadlineClock.onReply(frame.decode(timeReplyDecoder));
@@ -282,6 +293,13 @@ final class SessionConnection implements GatewayConnector.Handler {
                 && connector.getConnection().isOpen()) {
             connector.getConnection().sendHeartbeatIfLoopIsLate();
         }
+    }
+
+    private void storeSiteToken(Frame frame) {
+        SiteTokenDecoder decoder = frame.decode(new SiteTokenDecoder());
+        byte[] token = new byte[frame.getPayloadLength(decoder)];
+        frame.getBuffer().getBytes(frame.getPayloadOffset(decoder), token);
+        siteToken = new UnsafeBuffer(token);
     }
 
     private void onStreamOpened(StreamOpenedDecoder stream) {

@@ -9,10 +9,11 @@ import java.util.Optional;
 /**
  * site.toml: the part that a cluster directory plays in an exchange with two sites. Only commands and nodes write it.
  *
+ * @param exchangeId random, and the same at both sites. A restored copy, which has the same secret, gets another
  * @param generation rises with each promotion. A site that finds a higher one at the other becomes its standby
  * @param otherNodes the nodes of the other site
  */
-public record SiteFile(long generation, Role role, List<NodeConfig> otherNodes) {
+public record SiteFile(long exchangeId, long generation, Role role, List<NodeConfig> otherNodes) {
     public static final String NAME = "site.toml";
 
     private static final int VERSION = 1;
@@ -43,7 +44,15 @@ public record SiteFile(long generation, Role role, List<NodeConfig> otherNodes) 
     }
 
     public SiteFile withRole(Role newRole) {
-        return new SiteFile(generation, newRole, otherNodes);
+        return new SiteFile(exchangeId, generation, newRole, otherNodes);
+    }
+
+    public SiteFile withGeneration(long newGeneration) {
+        return new SiteFile(exchangeId, newGeneration, role, otherNodes);
+    }
+
+    public SiteFile withOtherNodes(List<NodeConfig> newOtherNodes) {
+        return new SiteFile(exchangeId, generation, role, newOtherNodes);
     }
 
     public void write(Path directory) {
@@ -51,7 +60,8 @@ public record SiteFile(long generation, Role role, List<NodeConfig> otherNodes) 
     }
 
     public String formatText() {
-        return "version = " + VERSION + "\ngeneration = " + generation + "\nrole = \"" + EnumNames.format(role)
+        return "version = " + VERSION + "\nexchange_id = " + exchangeId + "\ngeneration = " + generation + "\nrole = \""
+                + EnumNames.format(role)
                 + "\"\n\n# The other site\n"
                 + otherNodes.stream().map(NodeTables::format).collect(joining("\n"));
     }
@@ -59,6 +69,7 @@ public record SiteFile(long generation, Role role, List<NodeConfig> otherNodes) 
     private static SiteFile parse(TomlSection root) {
         root.getInt("version", VERSION, VERSION);
         SiteFile site = new SiteFile(
+                root.convertValue("exchange_id", () -> Long.parseLong(root.getScalarText("exchange_id"))),
                 root.convertValue("generation", () -> Long.parseLong(root.getScalarText("generation"))),
                 root.convertValue("role", () -> EnumNames.parse(root.getString("role"), Role.values())),
                 NodeTables.read(root));

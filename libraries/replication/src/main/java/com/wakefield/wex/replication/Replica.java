@@ -82,6 +82,11 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
         return state.isRecovering() ? Optional.empty() : Optional.of(options);
     }
 
+    /** Keeps a snapshot in progress from delaying the close of the event loop. */
+    public void stopSnapshots() {
+        storage.getSnapshotter().stopReplays();
+    }
+
     /** Returns the highest epoch that this replica has adopted. */
     public long getEpoch() {
         return state.getEpoch();

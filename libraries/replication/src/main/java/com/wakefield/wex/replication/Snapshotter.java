@@ -33,6 +33,7 @@ final class Snapshotter<S extends StateMachine> {
     private @Nullable Target target;
     private long newestPosition;
     private long nextStartNs;
+    private volatile boolean stopped;
 
     /** The live state machine at the position of the next snapshot. */
     private record Target(long position, long outputPosition, long stateHash) {}
@@ -69,8 +70,26 @@ final class Snapshotter<S extends StateMachine> {
         }
     }
 
+    /** Abandons a replay in progress, which can take many seconds, and starts no other. */
+    void stopReplays() {
+        stopped = true;
+    }
+
+    /**
+     * Saves the live {@code stateMachine}, and runs {@code onEnd} whether or not that succeeds. It requires
+     * {@link Storage#isIdle}, and that nothing is appended meanwhile.
+     */
+    void saveLiveState(S stateMachine, Runnable onEnd) {
+        Snapshot<S> snapshot = new Snapshot<>(journal.getIndex(), outputLog.getEndPosition(), stateMachine);
+        outputLog.syncInBackground(
+                () -> journal.getFailures().execute(Job.SNAPSHOT, worker, () -> store.save(snapshot), onEnd, onEnd));
+    }
+
     /** Starts a snapshot if one is due. It must not be ahead of the journal's {@code syncedPosition}. */
     void poll(long nowNs, Applier<S> applier, long syncedPosition) {
+        if (stopped) {
+            return;
+        }
         if (target == null && nowNs >= nextStartNs && applier.getPosition() - newestPosition >= intervalBytes) {
             target = new Target(
                     applier.getPosition(),
@@ -101,13 +120,13 @@ final class Snapshotter<S extends StateMachine> {
         if (position >= dueTarget.position()) {
             onSnapshotStored(position);
             nextStartNs = 0;
-        } else {
+        } else if (!stopped) {
             journal.reportDamage(position);
             nextStartNs = loop.getNowNs() + RETRY_DELAY_NS;
         }
     }
 
-    /** Returns the position that the replay reached, which is short of the target if an entry is damaged. */
+    /** Returns the position that the replay reached, which is short of the target after damage or a stop. */
     private long takeSnapshot(Target dueTarget) {
         Snapshot<S> previous = store.loadNewest();
         long startPosition = previous.journalIndex().getEndPosition();
@@ -120,8 +139,8 @@ final class Snapshotter<S extends StateMachine> {
             JournalReader reader = new JournalReader(journalFiles, previous.journalIndex());
             while (reader.getPosition() < dueTarget.position()) {
                 LogRecord entry = reader.readEntry();
-                if (entry == null) {
-                    return reader.getPosition();
+                if (entry == null || stopped) {
+                    return entry == null ? reader.getPosition() : entry.getPosition();
                 }
                 stateMachine.apply(entry, output);
             }

@@ -36,12 +36,20 @@ public final class StandbyReplica<S extends StateMachine> implements Agent, Auto
     /** The resolution of the lag. */
     private static final long SAMPLE_INTERVAL_NS = MILLISECONDS.toNanos(10);
 
+    private enum Phase {
+        FOLLOWING,
+        APPLYING_LAST_ENTRIES,
+        SAVING_SNAPSHOT,
+        STOPPED
+    }
+
     private final EventLoop loop;
     private final Disk disk;
     private final Storage<S> storage;
     private final Journal journal;
     private final LogMaintainer logMaintainer;
     private FollowerOptions followerOptions;
+    private Phase phase = Phase.FOLLOWING;
 
     /** Null while the disk catches up, and for a moment when the source has changed. */
     private @Nullable JournalFollower follower;
@@ -98,6 +106,20 @@ public final class StandbyReplica<S extends StateMachine> implements Agent, Auto
         }
     }
 
+    /**
+     * Stops following, and saves the state at the end of the journal. The replica that continues on this disk then has
+     * nothing to replay.
+     */
+    public void beginStop() {
+        phase = Phase.APPLYING_LAST_ENTRIES;
+        stopFollowing();
+        storage.getSnapshotter().stopReplays();
+    }
+
+    public boolean isStopped() {
+        return phase == Phase.STOPPED;
+    }
+
     /** Returns whether the replica has nearly every committed entry, has applied those, and has no damage. */
     public boolean isCurrent() {
         return follower != null
@@ -128,8 +150,10 @@ public final class StandbyReplica<S extends StateMachine> implements Agent, Auto
 
     @Override
     public int doWork(long nowNs) {
-        if (follower == null && storage.getSyncer().isIdle()) {
+        if (phase == Phase.FOLLOWING && follower == null && storage.getSyncer().isIdle()) {
             startFollowing();
+        } else if (phase == Phase.APPLYING_LAST_ENTRIES) {
+            saveLastSnapshotIfIdle();
         }
         journal.writeIfUnsynced();
         storage.poll(nowNs);
@@ -146,6 +170,15 @@ public final class StandbyReplica<S extends StateMachine> implements Agent, Auto
     /** A former active replica's last entries may never have been committed. */
     private long getVerifiedPosition() {
         return startVerified ? journal.getEndPosition() : storage.getApplier().getPosition();
+    }
+
+    private void saveLastSnapshotIfIdle() {
+        if (!startVerified || storage.getSnapshotPosition() == journal.getEndPosition()) {
+            phase = Phase.STOPPED;
+        } else if (storage.isIdle()) {
+            phase = Phase.SAVING_SNAPSHOT;
+            storage.getSnapshotter().saveLiveState(getStateMachine(), () -> phase = Phase.STOPPED);
+        }
     }
 
     private void startFollowing() {

@@ -174,6 +174,10 @@ final class Storage<S extends StateMachine> implements AutoCloseable {
         return snapshotStore;
     }
 
+    Snapshotter<S> getSnapshotter() {
+        return snapshotter;
+    }
+
     long getSnapshotPosition() {
         return snapshotter.getNewestPosition();
     }

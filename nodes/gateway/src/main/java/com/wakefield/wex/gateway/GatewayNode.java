@@ -10,6 +10,7 @@ import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.admin.OperationRegistry;
 import com.wakefield.wex.admin.SeenEntry;
+import com.wakefield.wex.admin.site.SiteTokens;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
@@ -208,6 +209,11 @@ public final class GatewayNode implements ManagedNode, Acceptor {
     @Override
     public void setConfigRefresher(Consumer<Runnable> refresher) {
         refusalVerifier.setConfigRefresher(refresher);
+    }
+
+    @Override
+    public void setSiteTokens(SiteTokens tokens) {
+        connections.setSiteTokens(tokens);
     }
 
     @Override

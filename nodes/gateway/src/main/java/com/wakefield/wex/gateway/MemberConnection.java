@@ -25,6 +25,7 @@ import com.wakefield.wex.protocol.codec.LoginRejectedEncoder;
 import com.wakefield.wex.protocol.codec.OrderRequestDecoder;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.ResumeStreamDecoder;
+import com.wakefield.wex.protocol.codec.SiteTokenDecoder;
 import com.wakefield.wex.protocol.codec.StandbyDecoder;
 import com.wakefield.wex.protocol.codec.StopSendingDecoder;
 import com.wakefield.wex.protocol.codec.StopSendingEncoder;
@@ -51,7 +52,7 @@ final class MemberConnection implements ConnectionHandler {
     /** With the interval of the check, a silent FIX shard is noticed within 3 s, but not before its own election. */
     private static final long FIX_IDLE_TIMEOUT_NS = MILLISECONDS.toNanos(2_500);
 
-    /** The first version with StopSending and MoveSession. */
+    /** The first version with StopSending, MoveSession and SiteToken. */
     static final int MOVE_VERSION = 4;
 
     /** Above any member's round trip, and far below the time that a stopping process has for its drain. */
@@ -268,6 +269,8 @@ final class MemberConnection implements ConnectionHandler {
             connection.setHeartbeatIntervalNs(Timeouts.DEFAULTS.standbyIntervalNs());
         } else if (login == null && frame.getType() == GatewayFailureDecoder.TEMPLATE_ID) {
             connections.onGatewayFailure(account.session(), frame.getPayloadText(new GatewayFailureDecoder()));
+        } else if (login == null && frame.getType() == SiteTokenDecoder.TEMPLATE_ID) {
+            onSiteToken(frame);
         } else if (login == null && frame.getType() == LoginDecoder.TEMPLATE_ID) {
             onLogin(frame);
         } else if (login == null && frame.getType() == StreamSegmentsDecoder.TEMPLATE_ID) {
@@ -313,6 +316,7 @@ final class MemberConnection implements ConnectionHandler {
         if (request.tradingDay() != directory.getTradingDay()) {
             rejectByConfig(LoginRejectReason.WRONG_TRADING_DAY);
         } else if (loginLimiter.admitLogin(connection, account.session(), request.loginNumber())) {
+            sendSiteToken();
             login = new MemberLogin(
                     loop,
                     directory,
@@ -321,6 +325,21 @@ final class MemberConnection implements ConnectionHandler {
                     requestMeter.createLoginMeter(account.member()),
                     request,
                     gracePeriodMs);
+        }
+    }
+
+    /** A rejection would end the session, which must go on to the successor instead. */
+    private void onSiteToken(Frame frame) {
+        if (connections.getSiteTokens().fenceIfReplaced(frame)) {
+            isRefused = true;
+            connection.disconnect(DisconnectReason.CLOSED, "another site has replaced this one");
+        }
+    }
+
+    private void sendSiteToken() {
+        if (connection.getProtocolVersion() >= MOVE_VERSION
+                && !account.protocol().isFix()) {
+            connections.getSiteTokens().appendToken(connection);
         }
     }
 

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import com.wakefield.wex.admin.DeliveryOperations.Backlog;
 import com.wakefield.wex.admin.DeliveryOperations.StreamEnd;
+import com.wakefield.wex.admin.site.SiteTokens;
 import com.wakefield.wex.gateway.forwarding.RequestCodecs;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.transport.ClientDrain;
@@ -37,6 +38,7 @@ final class MemberConnections {
     private final Set<MemberConnection> connections = new LinkedHashSet<>();
     private final Set<MemberConnection> undrainedConnections = new LinkedHashSet<>();
     private final Map<Integer, SentReports> closedLoginsBySession = new HashMap<>();
+    private SiteTokens siteTokens = SiteTokens.NONE;
 
     MemberConnections(
             EventLoop loop,
@@ -55,6 +57,14 @@ final class MemberConnections {
 
     RefusalVerifier getRefusalVerifier() {
         return refusalVerifier;
+    }
+
+    SiteTokens getSiteTokens() {
+        return siteTokens;
+    }
+
+    void setSiteTokens(SiteTokens siteTokens) {
+        this.siteTokens = siteTokens;
     }
 
     MemberMover getMover() {

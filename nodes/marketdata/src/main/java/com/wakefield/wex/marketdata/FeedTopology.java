@@ -52,6 +52,16 @@ public final class FeedTopology {
         return orderByPreference(getRelays(lastTier), subscriberIndex);
     }
 
+    /** Like {@link #getEdgeRelays(int)}, followed by the edge relays among {@code otherSiteNodes}. */
+    public List<Endpoint> getEdgeRelays(int subscriberIndex, List<NodeConfig> otherSiteNodes) {
+        List<Endpoint> relays = new ArrayList<>(getEdgeRelays(subscriberIndex));
+        if (otherSiteNodes.stream().anyMatch(node -> node.kind() == NodeKind.RELAY)) {
+            relays.addAll(
+                    new FeedTopology(ClusterConfig.describeTopology(otherSiteNodes)).getEdgeRelays(subscriberIndex));
+        }
+        return relays;
+    }
+
     /**
      * Returns the parents of each upstream link of {@code relay}, in order of preference. Tier 1 has a link per
      * partition.

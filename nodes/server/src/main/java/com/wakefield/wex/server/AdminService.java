@@ -7,6 +7,7 @@ import com.wakefield.wex.admin.ConfigService;
 import com.wakefield.wex.admin.OperationRegistry;
 import com.wakefield.wex.admin.Replies;
 import com.wakefield.wex.admin.site.SiteMonitor;
+import com.wakefield.wex.admin.site.SiteTokens;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.NodeConfig;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a node's {@link AdminServer} and {@link ConfigService} on their own thread, for the life of the process. */
@@ -47,7 +49,12 @@ final class AdminService implements AutoCloseable {
                         StartCheck.QUERY,
                         (operator, request) -> CompletableFuture.supplyAsync(
                                 () -> StartCheck.checkNode(storedVersion.directory(), configService.getRunningNode())));
-        siteMonitor = new SiteMonitor(loop, server.createRegistry(Runnable::run), configService, node);
+        siteMonitor = new SiteMonitor(
+                loop,
+                server.createRegistry(Runnable::run),
+                configService,
+                node,
+                ConfigService.createNodeCredentials(storedVersion.directory()));
         Replies.runWhenDone(synchronization, loop::execute, siteMonitor::startPolling);
         new Thread(this::runLoop, "admin").start();
     }
@@ -55,6 +62,11 @@ final class AdminService implements AutoCloseable {
     /** Returns a future that completes once replicas have confirmed that {@link #getVersion} is current. */
     CompletableFuture<?> getSynchronization() {
         return siteMonitor.getFirstPoll();
+    }
+
+    /** See {@link SiteMonitor#createTokens}. */
+    SiteTokens createSiteTokens(Supplier<ConfigVersion> versionSupplier) {
+        return siteMonitor.createTokens(versionSupplier);
     }
 
     void setRunningNode(NodeConfig node) {

@@ -68,6 +68,7 @@ final class NodeRunner {
     private final Optional<ReplicaOptions> recoveredAs;
     private final Path dataDirectory;
     private final SiteFile.Role siteRole;
+    private final CpuPlan hostPlan;
     private final CpuPlan cpuPlan;
     private final long spinNs;
     private final SystemPlatform platform = new SystemPlatform();
@@ -91,7 +92,7 @@ final class NodeRunner {
         this.nodeConfig = nodeConfig;
         this.dataDirectory = version.directory().getDataDirectory(nodeConfig);
         this.siteRole = version.getSiteRole();
-        CpuPlan hostPlan = CpuPlan.forHost(
+        this.hostPlan = CpuPlan.forHost(
                 startConfig.nodes(), nodeConfig.host(), Runtime.getRuntime().availableProcessors());
         // A passive site claims no CPU, and stays off those that an active one on the same machine would claim.
         this.cpuPlan =
@@ -106,8 +107,13 @@ final class NodeRunner {
                 .findFirst();
     }
 
-    /** Returns the options of the node's replica, if it has one that was recovered when the day ended. */
-    Optional<ReplicaOptions> runTradingDay(AdminService admin, BooleanSupplier isStopRequested, Set<String> knownNames)
+    /**
+     * Returns the options of the node's replica, if it has one that was recovered when the day ended.
+     *
+     * @param isRoleChange whether this process has warmed up in another role of its site. The market may be down
+     */
+    Optional<ReplicaOptions> runTradingDay(
+            AdminService admin, BooleanSupplier isStopRequested, Set<String> knownNames, boolean isRoleChange)
             throws IOException {
         ArchiveLink archiveLink =
                 new ArchiveLink(dataDirectory, ArchiveRoot.findForNode(version.directory(), nodeConfig));
@@ -133,10 +139,13 @@ final class NodeRunner {
                 : Optional.empty();
         watchdog.ifPresent(platform::setListenerObserver);
         platform.setSendQueueReader(LinuxSendQueueReader.loadReader());
-        warmUp(monitor, matcherExecutor);
+        if (!isRoleChange) {
+            warmUp(monitor, matcherExecutor);
+        }
         ManagedNode node = createNode(matcherExecutor);
         OperationRegistry registry = admin.attachLoop(loop, newVersion -> applyVersion(node, newVersion));
         node.setConfigRefresher(callback -> admin.refreshConfig(() -> loop.execute(() -> runUnlessEnded(callback))));
+        node.setSiteTokens(admin.createSiteTokens(() -> version));
         startServices(node, registry, archiveLink);
         monitor.startSampling(node);
         // Promotes what start-up allocated, which a young collection would otherwise copy during trading.
@@ -163,6 +172,9 @@ final class NodeRunner {
 
         admin.detachLoop();
         earlierSessionJob.cancel();
+        if (node instanceof ReplicatedNode replicated) {
+            replicated.getReplica().stopSnapshots();
+        }
 
         ThreadScheduler.restoreDefaults();
         watchdog.ifPresent(PortWatchdog::close);
@@ -220,7 +232,7 @@ final class NodeRunner {
     private void warmUp(NodeMonitor monitor, @Nullable Executor matcherExecutor) {
         NodeWarmUp warmUp = new NodeWarmUp(startConfig, nodeConfig, dataDirectory, this::openDisk);
         // A node that spins has its own cores. On a shared host, a full warm-up would delay every node's start.
-        if (cpuPlan.spinNs() > 0) {
+        if (hostPlan.spinNs() > 0) {
             CpuAffinity.runAvoidingClaimedCpus(cpuPlan, () -> {
                 // The classes that this loads would otherwise invalidate compiled code.
                 monitor.warmUp();
@@ -228,7 +240,7 @@ final class NodeRunner {
                     warmUp.run(matcherExecutor);
                 }
             });
-        } else if (startConfig.settings().warmUp() && siteRole == SiteFile.Role.ACTIVE) {
+        } else if (startConfig.settings().warmUp()) {
             warmUp.runBriefly();
         }
     }
@@ -243,7 +255,12 @@ final class NodeRunner {
         Disk disk = openDisk(dataDirectory);
         if (siteRole != SiteFile.Role.ACTIVE) {
             return PassiveNodes.createNode(
-                    loop, disk, () -> createStartConditions().recordDisk(), () -> version, nodeConfig);
+                    loop,
+                    disk,
+                    () -> createStartConditions().recordDisk(),
+                    () -> version,
+                    nodeConfig,
+                    LogSizes.DEFAULTS);
         }
         return switch (nodeConfig.kind()) {
             case REPLICA ->

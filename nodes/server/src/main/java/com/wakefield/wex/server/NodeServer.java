@@ -88,6 +88,7 @@ public final class NodeServer {
         CompletableFuture.anyOf(admin.getSynchronization(), stopRequest).join();
         Set<String> knownNodeNames = new HashSet<>();
         Optional<ReplicaOptions> recoveredAs = Optional.empty();
+        SiteFile.Role lastRole = null;
         while (!stopRequest.isDone()) {
             ConfigVersion version = admin.getVersion();
             if (!version.directory().getDataRoot().equals(directory.getDataRoot())) {
@@ -108,7 +109,12 @@ public final class NodeServer {
             admin.setRunningNode(nodeConfig.get());
             prepareDataDirectory(version, nodeConfig.get());
             recoveredAs = new NodeRunner(version, nodeConfig.get(), recoveredAs)
-                    .runTradingDay(admin, stopRequest::isDone, knownNodeNames);
+                    .runTradingDay(
+                            admin,
+                            stopRequest::isDone,
+                            knownNodeNames,
+                            lastRole != null && lastRole != version.getSiteRole());
+            lastRole = version.getSiteRole();
         }
         CloseHelper.closeAll(admin, dataLock, pidFile);
         LOG.info("stopped {}", name);

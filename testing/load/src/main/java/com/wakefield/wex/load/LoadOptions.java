@@ -23,7 +23,7 @@ public final class LoadOptions {
     /** Whether the run may change the CPU affinity of this process, which child processes would inherit. */
     transient boolean ownsProcess;
 
-    /** The nodes of the second site, which sessions try after those of their own. */
+    /** The nodes of the second site, which sessions and subscribers try after those of their own. */
     transient List<NodeConfig> otherSiteNodes = List.of();
 
     @Option(names = "--output", required = true, paramLabel = "O", description = "A directory that holds no run yet.")

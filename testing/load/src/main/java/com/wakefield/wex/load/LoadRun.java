@@ -153,6 +153,7 @@ public final class LoadRun implements AutoCloseable {
                     : SubscriberGroup.readFile(options.subscriberGroups);
             subscribers = SubscriberLoad.start(
                     config,
+                    options.otherSiteNodes,
                     groups,
                     options.feedTransport,
                     options.seed,

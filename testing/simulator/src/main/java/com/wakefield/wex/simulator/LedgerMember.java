@@ -4,26 +4,29 @@ import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.client.StreamPosition;
 import com.wakefield.wex.client.TradingSession;
 import com.wakefield.wex.config.Account;
-import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.testsupport.Simulation;
+import com.wakefield.wex.transport.Endpoint;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A member that keeps every report until a notice voids it, and resumes from its stored positions after a restart. */
 final class LedgerMember extends SupervisedProcess {
     record StreamKey(int session, int partition) {}
 
-    private final SimulatedCluster cluster;
+    private final int tradingDay;
+    private final Supplier<List<Endpoint>> gatewaySupplier;
     private final Account account;
     private final RequestGenerator generator;
     private final Consumer<ReportDecoder> reportListener;
@@ -31,12 +34,17 @@ final class LedgerMember extends SupervisedProcess {
     private final Map<StreamKey, String> firstVoidReportsByStream = new HashMap<>();
     private @Nullable TradingSession session;
 
-    LedgerMember(SimulatedCluster cluster, Account account, Consumer<ReportDecoder> reportListener) {
-        super(cluster.getSimulation().getHost(account.credentials().username()));
-        this.cluster = cluster;
+    LedgerMember(
+            Simulation simulation,
+            ClusterConfig config,
+            Account account,
+            Supplier<List<Endpoint>> gatewaySupplier,
+            Consumer<ReportDecoder> reportListener) {
+        super(simulation.getHost(account.credentials().username()));
+        this.tradingDay = config.tradingDay();
+        this.gatewaySupplier = gatewaySupplier;
         this.account = account;
-        this.generator =
-                new RequestGenerator(cluster.getSimulation().getRandom().split(), cluster.getListings());
+        this.generator = new RequestGenerator(simulation.getRandom().split(), config.listings());
         this.reportListener = reportListener;
     }
 
@@ -68,11 +76,7 @@ final class LedgerMember extends SupervisedProcess {
     void onStart(SimulatedProcess process) {
         List<StreamPosition> positions = session == null ? List.of() : session.getStreamPositions();
         SessionOptions options = new SessionOptions(
-                cluster.drawEndpoints(NodeKind.GATEWAY, Service.ORDER),
-                account.credentials(),
-                cluster.getDay().tradingDay(),
-                ReplayStart.START_OF_DAY,
-                positions);
+                gatewaySupplier.get(), account.credentials(), tradingDay, ReplayStart.START_OF_DAY, positions);
         session = new TradingSession(process.getLoop(), options, this::onReport);
         process.addExitHook(session::close);
         process.setFailureHandler(failure -> {

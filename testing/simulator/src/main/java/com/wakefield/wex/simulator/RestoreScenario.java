@@ -2,12 +2,10 @@ package com.wakefield.wex.simulator;
 
 import static java.util.Objects.requireNonNull;
 
-import com.wakefield.wex.checker.reference.ReferenceExchange;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.config.Service;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
-import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.replication.DataDirectory;
 import com.wakefield.wex.replication.JournalSummary;
 import com.wakefield.wex.replication.LastRecovery;
@@ -15,7 +13,6 @@ import com.wakefield.wex.replication.RecoveryEvidence;
 import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.replication.repair.StoredLogs;
-import com.wakefield.wex.simulator.LedgerMember.StreamKey;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.Node;
@@ -29,6 +26,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -48,7 +46,7 @@ final class RestoreScenario {
     private final List<ClusterNode> replicas;
     private final List<LedgerMember> members;
     private final List<Map<ClusterNode, ClusterNode.MachineImage>> backups = new ArrayList<>();
-    private final Map<String, String> eventsById = new HashMap<>();
+    private final LedgerChecker checker = new LedgerChecker();
     /** From its first to its last timestamp, each period in which a backup has caught a primary that was cut off. */
     private final NavigableMap<Long, Long> unsavedPeriods = new TreeMap<>();
 
@@ -61,7 +59,12 @@ final class RestoreScenario {
         this.replicas = cluster.getNodes(NodeKind.REPLICA);
         this.members = Stream.of(AccessProtocol.NATIVE, AccessProtocol.DROP_COPY)
                 .flatMap(protocol -> cluster.getConfig().getAccounts(protocol).stream())
-                .map(account -> new LedgerMember(cluster, account, this::checkIdsAreUnique))
+                .map(account -> new LedgerMember(
+                        simulation,
+                        cluster.getConfig(),
+                        account,
+                        () -> cluster.drawEndpoints(NodeKind.GATEWAY, Service.ORDER),
+                        this::checkIdsAreUnique))
                 .toList();
         cluster.getNodes().forEach(ClusterNode::leaveFaultModel);
     }
@@ -105,7 +108,13 @@ final class RestoreScenario {
         waitUntilReady();
         simulation.runUntil(() -> members.stream().allMatch(LedgerMember::isCaughtUp), READY_TIMEOUT);
         simulation.runFor(Duration.ofSeconds(1));
-        compareLedgers();
+        LedgerChecker.compareLedgers(
+                members,
+                IntStream.range(0, cluster.getMonitors().size())
+                        .mapToObj(partition ->
+                                cluster.getReplicas(partition).get(0).getDisk())
+                        .toList(),
+                cluster.getParameters().logSizes());
     }
 
     private void sendRequests() {
@@ -234,38 +243,6 @@ final class RestoreScenario {
         if (period != null && report.timestampNs() <= period.getValue()) {
             return;
         }
-        if (report.reportType() == ReportType.FILLED) {
-            checkIdIsUnique("match ID " + report.matchId(), report);
-        } else if (report.reportType() == ReportType.ACCEPTED) {
-            checkIdIsUnique("exchange order ID " + report.exchangeOrderId(), report);
-        }
-    }
-
-    private void checkIdIsUnique(String id, ReportDecoder report) {
-        String event = report.symbol() + " " + report.symbolSequence() + " " + report.timestampNs();
-        if (!eventsById.computeIfAbsent(id, unused -> event).equals(event)) {
-            throw new AssertionError(id + " was used again: " + report);
-        }
-    }
-
-    private void compareLedgers() {
-        Map<StreamKey, NavigableMap<Long, String>> expected = new HashMap<>();
-        Frame input = new Frame();
-        for (int partition = 0; partition < cluster.getMonitors().size(); partition++) {
-            ReferenceExchange exchange = new ReferenceExchange(report -> expected.computeIfAbsent(
-                            new StreamKey(report.session(), report.partition()), unused -> new TreeMap<>())
-                    .put(report.reportSequence(), report.toString()));
-            HistoryCheck.readJournal(
-                    cluster.getReplicas(partition).get(0),
-                    cluster.getParameters().logSizes(),
-                    entry -> entry.forEachInput(input, exchange));
-        }
-        for (LedgerMember member : members) {
-            member.getReportsByStream().forEach((stream, reports) -> {
-                if (!reports.equals(expected.getOrDefault(stream, new TreeMap<>()))) {
-                    throw new AssertionError(member + " has other reports than the journal in " + stream);
-                }
-            });
-        }
+        checker.checkIdsAreUnique(report);
     }
 }

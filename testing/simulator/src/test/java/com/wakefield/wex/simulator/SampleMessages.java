@@ -50,6 +50,7 @@ import com.wakefield.wex.protocol.codec.RequestEncoder;
 import com.wakefield.wex.protocol.codec.SegmentChunkEncoder;
 import com.wakefield.wex.protocol.codec.SegmentRequestEncoder;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.SiteTokenEncoder;
 import com.wakefield.wex.protocol.codec.SnapshotChunkEncoder;
 import com.wakefield.wex.protocol.codec.SnapshotRequestEncoder;
 import com.wakefield.wex.protocol.codec.StandbyEncoder;
@@ -120,6 +121,7 @@ final class SampleMessages {
         return service == Service.ORDER
                 ? List.of(
                         encode(new StandbyEncoder(), standby -> {}),
+                        encode(new SiteTokenEncoder(), token -> {}, new byte[40]),
                         encode(
                                 new GatewayFailureEncoder(),
                                 failure -> {},

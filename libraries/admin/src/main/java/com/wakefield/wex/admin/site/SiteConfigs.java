@@ -36,8 +36,10 @@ public final class SiteConfigs {
             nodes = NodePlanner.resizeCluster(
                     nodes, counts.partitions(), counts.fixShards(), hosts, NodePlanner.findHighestPort(nodes) + 1);
         }
-        SiteFile site = new SiteFile(
-                SiteFile.find(activeFiles).orElseThrow().generation(), SiteFile.Role.STANDBY, active.nodes());
+        SiteFile site = SiteFile.find(activeFiles)
+                .orElseThrow()
+                .withRole(SiteFile.Role.STANDBY)
+                .withOtherNodes(active.nodes());
         return replaceSite(activeFiles, site, revision)
                 .withClusterFile(active.withNodes(nodes)
                         .withArchiveRoot(standby.clusterFile().archiveRoot()));

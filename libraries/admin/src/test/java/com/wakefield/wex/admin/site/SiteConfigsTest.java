@@ -39,7 +39,7 @@ class SiteConfigsTest {
         ClusterFile file =
                 new ClusterFile(2027_01_08, ClusterFile.DEFAULT_DATA_ROOT, ClusterSettings.DEFAULTS, FIRST_NODES);
         ClusterDirectory.create(firstPath, file, Listings.generate(2), 2, 0);
-        new SiteFile(1, Role.ACTIVE, SECOND_NODES).write(firstPath);
+        new SiteFile(7, 1, Role.ACTIVE, SECOND_NODES).write(firstPath);
         first = new ConfigStore(firstPath).loadVersion();
         Path secondPath = root.resolve("second");
         SiteConfigs.deriveStandbyFiles(first.files(), new ClusterDirectory(secondPath, file.withNodes(SECOND_NODES)), 0)
@@ -57,7 +57,7 @@ class SiteConfigsTest {
 
         assertThat(followed.config().day()).isEqualTo(nextDay.config().day());
         assertThat(followed.config().nodes()).isEqualTo(SECOND_NODES);
-        assertThat(followed.site()).contains(new SiteFile(1, Role.STANDBY, FIRST_NODES));
+        assertThat(followed.site()).contains(new SiteFile(7, 1, Role.STANDBY, FIRST_NODES));
         assertThat(SiteConfigs.deriveNextFiles(followed, nextDay.files())).isEmpty();
         assertThat(SiteConfigs.deriveNextFiles(first, followed.files())).isEmpty();
     }
@@ -70,7 +70,7 @@ class SiteConfigsTest {
         assertThat(SiteConfigs.deriveNextFiles(promoted, changed.files())).isEmpty();
         assertThat(install(changed, SiteConfigs.deriveNextFiles(changed, promoted.files()))
                         .site())
-                .contains(new SiteFile(2, Role.STANDBY, SECOND_NODES));
+                .contains(new SiteFile(7, 2, Role.STANDBY, SECOND_NODES));
     }
 
     @Test
@@ -90,7 +90,7 @@ class SiteConfigsTest {
     }
 
     private ConfigVersion promoteSecond(long revision) {
-        return edit(second, revision, draft -> new SiteFile(2, Role.ACTIVE, FIRST_NODES).write(draft.path()));
+        return edit(second, revision, draft -> new SiteFile(7, 2, Role.ACTIVE, FIRST_NODES).write(draft.path()));
     }
 
     private static ConfigVersion beginNextDay(ConfigVersion version, long revision) {

@@ -3,6 +3,7 @@ package com.wakefield.wex.replication.backup;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.replication.DataDirectory;
 import com.wakefield.wex.replication.log.DataIdentity;
@@ -37,9 +38,7 @@ public final class FencedJournal {
         try (SegmentFiles files = openFiles()) {
             long endPosition = index.getEndPosition();
             RecordBuffer first = new RecordBuffer(LogRecord.MAX_LENGTH);
-            long lastEntryNs = JournalTail.findLastEntry(files, endPosition)
-                    .map(LogRecord::getTimestampNs)
-                    .orElse(0L);
+            long lastEntryNs = findLastTimestampNs(files, endPosition);
             long firstEntryNs =
                     first.load(files, 0, endPosition) > 0 ? first.getRecord(0).getTimestampNs() : lastEntryNs;
             return new JournalCut(identity.owner(), index.getLastEpoch(), endPosition, firstEntryNs, lastEntryNs);
@@ -88,6 +87,23 @@ public final class FencedJournal {
     /** Keeps the set from resuming without {@code fork}, should the one replica that has it lose its disk. */
     public void requireFork(OperatorFork fork) {
         DataDirectory.requireRecovery(disk, fork.recoveryNumber());
+    }
+
+    /**
+     * Skips the forks of interrupted promotions, whose times would hide the loss. Returns 0 if nothing else is left.
+     */
+    private long findLastTimestampNs(SegmentFiles files, long endPosition) {
+        for (long position = endPosition; ; ) {
+            LogRecord entry = JournalTail.findLastEntry(files, position).orElse(null);
+            if (entry == null) {
+                return 0;
+            }
+            position = entry.getPosition();
+            long previousEpoch = index.getEndAt(position).lastEpoch();
+            if (Recoveries.getRecoveryNumber(entry.getEpoch()) == Recoveries.getRecoveryNumber(previousEpoch)) {
+                return entry.getTimestampNs();
+            }
+        }
     }
 
     private SegmentFiles openFiles() {

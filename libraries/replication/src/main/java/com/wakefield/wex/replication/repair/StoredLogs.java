@@ -108,7 +108,8 @@ public final class StoredLogs {
         }
     }
 
-    private static void copyFile(Disk source, Disk target, String name) {
+    /** Copies and syncs the file {@code name}, which {@code target} must not have. */
+    public static void copyFile(Disk source, Disk target, String name) {
         ByteBuffer bytes = ByteBuffer.allocate(RecordBuffer.BATCH_LENGTH);
         try (DiskFile input = source.openReadOnly(name)
                         .orElseThrow(() -> new IllegalStateException(name + " has disappeared from " + source));

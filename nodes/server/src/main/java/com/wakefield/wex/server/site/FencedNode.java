@@ -56,11 +56,11 @@ public final class FencedNode implements ManagedNode {
     /** Whole journal entries. */
     public record Entries(String base64) {}
 
-    FencedNode(EventLoop loop, Disk disk, ClusterConfig config, NodeConfig node) {
+    FencedNode(EventLoop loop, Disk disk, ClusterConfig config, NodeConfig node, LogSizes sizes) {
         this.loop = loop;
         this.config = config;
         this.node = node;
-        this.journal = new FencedJournal(disk, LogSizes.DEFAULTS, DataIdentity.forNode(config, node));
+        this.journal = new FencedJournal(disk, sizes, DataIdentity.forNode(config, node));
     }
 
     @Override

@@ -4,6 +4,7 @@ import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.SiteFile;
+import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Node;
@@ -19,15 +20,16 @@ public final class PassiveNodes {
             Disk disk,
             Supplier<Disk> recordDisk,
             Supplier<ConfigVersion> versionSupplier,
-            NodeConfig node) {
+            NodeConfig node,
+            LogSizes sizes) {
         ConfigVersion version = versionSupplier.get();
         boolean isFenced = version.getSiteRole() == SiteFile.Role.FENCED;
         if (!node.kind().isReplicated()) {
             return new IdleNode(isFenced ? Node.Role.FENCED : Node.Role.STANDBY);
         }
         return isFenced
-                ? new FencedNode(loop, disk, version.config(), node)
-                : new StandbyNode(loop, disk, recordDisk.get(), versionSupplier, node);
+                ? new FencedNode(loop, disk, version.config(), node, sizes)
+                : new StandbyNode(loop, disk, recordDisk.get(), versionSupplier, node, sizes);
     }
 
     /** A gateway, publisher or relay, which waits for a promotion. */

@@ -26,8 +26,14 @@ final class StandbyNode implements ManagedNode {
     private final int index;
     private final StandbyReplica<?> replica;
 
-    StandbyNode(EventLoop loop, Disk disk, Disk recordDisk, Supplier<ConfigVersion> versionSupplier, NodeConfig node) {
-        ReplicaOptions options = ReplicaOptions.forNode(versionSupplier.get().config(), node, LogSizes.DEFAULTS, 0);
+    StandbyNode(
+            EventLoop loop,
+            Disk disk,
+            Disk recordDisk,
+            Supplier<ConfigVersion> versionSupplier,
+            NodeConfig node,
+            LogSizes sizes) {
+        ReplicaOptions options = ReplicaOptions.forNode(versionSupplier.get().config(), node, sizes, 0);
         Supplier<StateMachine> factory =
                 node.kind() == NodeKind.REPLICA ? ReplicaNode::createStateMachine : FixState::new;
         this.versionSupplier = versionSupplier;
@@ -55,6 +61,16 @@ final class StandbyNode implements ManagedNode {
     @Override
     public void onConfigChange(ClusterConfig config) {
         replica.setFollowerOptions(createFollowerOptions());
+    }
+
+    @Override
+    public void onDayEnd() {
+        replica.beginStop();
+    }
+
+    @Override
+    public boolean hasFinishedDay() {
+        return replica.isStopped();
     }
 
     @Override

@@ -8,6 +8,7 @@ import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.FeedTransport;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.server.cpu.CpuAffinity;
 import com.wakefield.wex.transport.DescriptorBudget;
@@ -43,10 +44,11 @@ public final class SubscriberLoad implements AutoCloseable {
 
     /**
      * Connects every {@code shardCount}-th subscriber of {@code groups}, from {@code shardIndex}, to the last tier of
-     * relays. Returns when all of them have their books.
+     * relays, with those of {@code otherSiteNodes} as the last resort. Returns when all of them have their books.
      */
     public static SubscriberLoad start(
             ClusterConfig cluster,
+            List<NodeConfig> otherSiteNodes,
             List<SubscriberGroup> groups,
             FeedTransport transport,
             long seed,
@@ -69,7 +71,8 @@ public final class SubscriberLoad implements AutoCloseable {
                 for (int index = 0; index < threadCount; index++) {
                     List<SubscriberPlan> threadPlans =
                             plans.subList(index * plans.size() / threadCount, (index + 1) * plans.size() / threadCount);
-                    load.threads.add(new SubscriberThread(cluster, threadPlans, datagramShare, outputDirectory));
+                    load.threads.add(
+                            new SubscriberThread(cluster, otherSiteNodes, threadPlans, datagramShare, outputDirectory));
                 }
             }
             load.threads.forEach(SubscriberThread::waitUntilConnected);

@@ -7,6 +7,7 @@ import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.Conflation;
 import com.wakefield.wex.client.feed.FeedOptions;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.marketdata.FeedTopology;
 import com.wakefield.wex.transport.Credentials;
 import java.util.Arrays;
@@ -56,9 +57,9 @@ record SubscriberPlan(int index, SubscriberGroup group, int depth, List<Long> sy
                 .sum();
     }
 
-    FeedOptions createOptions(ClusterConfig cluster, Credentials credentials) {
+    FeedOptions createOptions(ClusterConfig cluster, List<NodeConfig> otherSiteNodes, Credentials credentials) {
         return new FeedOptions(
-                new FeedTopology(cluster).getEdgeRelays(index),
+                new FeedTopology(cluster).getEdgeRelays(index, otherSiteNodes),
                 credentials,
                 cluster.tradingDay(),
                 new Conflation(depth, group.intervalMs()));

@@ -11,6 +11,7 @@ import com.wakefield.wex.client.feed.FeedTransport;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.EventLoop;
@@ -39,6 +40,7 @@ final class SubscriberThread {
     private static final long MIN_UNREAD_RECORD_NS = MILLISECONDS.toNanos(1);
 
     private final ClusterConfig cluster;
+    private final List<NodeConfig> otherSiteNodes;
     private final List<Account> accounts;
     private final List<SubscriberPlan> plans;
     private final int maxDatagramSubscriberCount;
@@ -61,9 +63,15 @@ final class SubscriberThread {
     private boolean stopped;
 
     /** Starts the thread, which starts to connect. The first {@code datagramShare} of the subscribers may use UDP. */
-    SubscriberThread(ClusterConfig cluster, List<SubscriberPlan> plans, double datagramShare, Path outputDirectory)
+    SubscriberThread(
+            ClusterConfig cluster,
+            List<NodeConfig> otherSiteNodes,
+            List<SubscriberPlan> plans,
+            double datagramShare,
+            Path outputDirectory)
             throws IOException {
         this.cluster = cluster;
+        this.otherSiteNodes = otherSiteNodes;
         this.accounts = cluster.getAccounts(AccessProtocol.FEED);
         if (accounts.isEmpty()) {
             throw new IllegalArgumentException("subscribers need an account with protocol feed in credentials.csv");
@@ -212,7 +220,9 @@ final class SubscriberThread {
             FeedTransport transport =
                     subscribers.size() < maxDatagramSubscriberCount ? FeedTransport.AUTO : FeedTransport.TCP;
             subscribers.add(new LoadSubscriber(
-                    this, plan, plan.createOptions(cluster, credentials).withTransport(transport)));
+                    this,
+                    plan,
+                    plan.createOptions(cluster, otherSiteNodes, credentials).withTransport(transport)));
         }
     }
 
