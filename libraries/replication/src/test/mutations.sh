@@ -256,3 +256,9 @@ test=gateway.OverloadDelayTest#shouldMatchMorePerIterationWhenThePrimarysBacklog
   define_mutation apply-two-slices-at-the-primary ReplicaProtocol \
   'workCount += applySavedEntries();' \
   'workCount += storage.applyUpTo(state.getSavedPosition()) + storage.applyUpTo(state.getSavedPosition());'
+test=PromotionScenarioTest#shouldNameEveryLostReportAfterTheLossOfASiteWithACrashAtEachStep \
+  define_mutation take-an-interrupted-promotion-for-the-last-entry FencedJournal \
+  '== Recoveries.getRecoveryNumber(previousEpoch)' '>= Recoveries.getRecoveryNumber(previousEpoch)'
+test=BackupScenarioTest \
+  define_mutation restore-without-syncing-the-copies StoredLogs \
+  'output.sync();' ''

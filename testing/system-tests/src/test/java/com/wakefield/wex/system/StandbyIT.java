@@ -7,6 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.wakefield.wex.config.ClusterDay;
+import com.wakefield.wex.config.ConfigStore;
+import com.wakefield.wex.config.ConfigVersion;
+import com.wakefield.wex.config.CredentialsFile;
+import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.config.SiteFile;
 import com.wakefield.wex.config.TextFiles;
@@ -15,10 +19,13 @@ import com.wakefield.wex.transport.Endpoint;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -28,6 +35,8 @@ import quickfix.field.Side;
 
 class StandbyIT extends DisasterTestBase {
     private static final String PROMOTE = "cluster promote --timeout 120 --dir ";
+    private static final int SUBSCRIBER_COUNT = 20;
+    private static final Pattern BOOK_SEQUENCE = Pattern.compile("BETA  \\w+  sequence (\\d+)");
 
     @AfterEach
     void stopStandby() {
@@ -38,7 +47,7 @@ class StandbyIT extends DisasterTestBase {
     void shouldTradeOnAtTheStandbyAfterTheFirstSiteIsKilledAndMakeThatTheStandby() throws IOException, ConfigError {
         createCluster(CLUSTER + " --publishers 1 --relays 1 --standby-dir S --standby-base-port " + reservePorts());
         startWex("admin halt --market --dir S").expectFailure("S is a standby site");
-        assertThat(fetchMetrics("S"))
+        assertThat(fetchMetrics("S", NodeKind.REPLICA))
                 .containsPattern("wex_standby_lag_seconds\\{kind=\"replica\",node=\"replica-0-0\",partition=\"0\"}");
         WexProcess subscriber = startWex("book BETA --dir D --watch --interval-ms 500");
         try (RecordingMember member = startMember("D", "S")) {
@@ -86,6 +95,77 @@ class StandbyIT extends DisasterTestBase {
             assertFixSessionResets(fixReports, "S");
         }
         assertThat(runWex(PROMOTE + "D")).contains("open orders are kept");
+    }
+
+    @Test
+    void shouldKeepOrVoidEveryReportAndMoveAllClientsWhenTheFirstSiteIsKilledUnderLoad()
+            throws IOException, ConfigError {
+        createCluster(CLUSTER + " --gateways 1 --publishers 1 --relays 1 --standby-dir S --standby-base-port "
+                + reservePorts());
+        WexProcess load = startOtherMembers();
+        WexProcess subscriber = startWex("book BETA --dir D --watch --interval-ms 100");
+        try (RecordingMember member = startMember("D", "S")) {
+            List<Message> fixReports;
+            try (QuickFixMember fixMember = startFixMember("D")) {
+                WexProcess.waitUntil("the Logon", fixMember::isLoggedOn);
+                fixMember.sendOrderUntilNotBusy("before", Side.BUY, 100);
+                member.setTrading(true);
+                load.waitWhileRunning(() -> Files.exists(workingDirectory.resolve("O/run.json")));
+                subscriber.waitWhileRunning(() -> subscriber.readOutput().contains("BETA  trading"));
+                member.waitForFills();
+                List<JsonNode> nodes = findNodes(node -> node.has("pid"));
+                IntStream.range(0, 100).forEach(count -> fixMember.sendOrder("during-" + count, Side.BUY, 100));
+                killNodes(nodes);
+                fixReports = fixMember.getReports();
+            }
+
+            assertThat(runWex(PROMOTE + "S --old-site-is-fenced")).contains("open orders are canceled");
+            subscriber.waitWhileRunning(() -> subscriber.readOutput().contains("BETA  halted"));
+            runWex("admin resume --market --dir S");
+            member.waitForFills();
+            subscriber.waitWhileRunning(() -> subscriber.readOutput().lastIndexOf("BETA  trading")
+                    > subscriber.readOutput().lastIndexOf("BETA  halted"));
+            load.waitWhileRunning(() -> readGauge("S", NodeKind.GATEWAY, "wex_native_connections") == 4
+                    && readGauge("S", NodeKind.RELAY, "wex_feed_subscribers") == SUBSCRIBER_COUNT + 1);
+            load.getHandle().destroyForcibly();
+
+            assertThat(BOOK_SEQUENCE
+                            .matcher(subscriber.readOutput())
+                            .results()
+                            .map(match -> Long.parseLong(match.group(1)))
+                            .toList())
+                    .isSorted();
+            assertSurvivingReportsAndNewIds(member, "S");
+            assertFixSessionResets(fixReports, "S");
+        }
+    }
+
+    @Test
+    void shouldFenceAnOldSiteThatOnlyMembersReachOnceOneHasBeenAtItsSuccessor() throws IOException {
+        createCluster("--gateways 1 --sessions 4 --symbols symbols.csv --standby-dir S --standby-base-port "
+                + reservePorts());
+        // Each site now looks for the other at an address where nothing listens.
+        for (String directory : List.of("D", "S")) {
+            runWex("cluster stop --dir " + directory);
+            ConfigStore store = new ConfigStore(workingDirectory.resolve(directory));
+            ConfigVersion version = store.loadPublishedVersion();
+            store.storeFiles(store.editFiles(version.files(), version.getRevision() + 1, draft -> {
+                Path file = draft.path().resolve(SiteFile.NAME);
+                TextFiles.write(file, TextFiles.read(file).replace("127.0.0.1", "127.0.0.2"));
+            }));
+        }
+        runWex("cluster start --dir D");
+        loadConfig("S").nodes().forEach(node -> startWex("node --dir S --name " + node.name()));
+        WexProcess.waitUntil("the standby's nodes", () -> listRoles("S").equals(Set.of("standby")));
+        runWex(PROMOTE + "S --old-site-is-fenced");
+
+        try (RecordingMember member = startMember("S", "D")) {
+            member.waitUntilCaughtUp();
+            assertThat(listRoles("D")).contains("primary");
+            runWex("cluster stop --dir S");
+
+            waitForSite("D", "fenced");
+        }
     }
 
     @Test
@@ -151,6 +231,20 @@ class StandbyIT extends DisasterTestBase {
         startWex("admin open --dir D").expectFailure("D is a standby site");
     }
 
+    /** Starts a load of all native sessions but the first, and of subscribers, that outlasts the test. */
+    private WexProcess startOtherMembers() throws IOException {
+        copyClusterDirectory("L");
+        Path file = workingDirectory.resolve("L").resolve(CredentialsFile.NAME);
+        CredentialsFile.write(
+                file,
+                CredentialsFile.read(file).stream()
+                        .filter(account -> account.session() != 1)
+                        .toList());
+        return startWex(
+                "load --dir L --output O --profile steady --rate 5000 --seconds 600 --timeout 600 --no-warm-up --subscribers "
+                        + SUBSCRIBER_COUNT);
+    }
+
     /** Kills the command that promotes {@code directory} once {@code fencedDirectory} has stored its fence. */
     private void killPromotionOnceFenced(String directory, String fencedDirectory) {
         WexProcess promotion = startWex(PROMOTE + directory);
@@ -180,8 +274,17 @@ class StandbyIT extends DisasterTestBase {
                 .valueStream();
     }
 
-    private String fetchMetrics(String directory) throws IOException {
-        Endpoint endpoint = loadConfig(directory).getReplicas(0).get(0).getEndpoint(Service.HTTP);
+    private double readGauge(String directory, NodeKind kind, String name) throws IOException {
+        return fetchMetrics(directory, kind)
+                .lines()
+                .filter(line -> line.startsWith(name + "{"))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .sum();
+    }
+
+    /** Returns the metrics of the first node of {@code kind}. */
+    private String fetchMetrics(String directory, NodeKind kind) throws IOException {
+        Endpoint endpoint = loadConfig(directory).getNodes(kind).get(0).getEndpoint(Service.HTTP);
         try (InputStream page =
                 URI.create("http://" + endpoint + "/metrics").toURL().openStream()) {
             return new String(page.readAllBytes(), UTF_8);
