@@ -99,8 +99,10 @@ public record Promotion(OperatorClient client, Request request, PrintWriter outp
         List<SetHandover> handovers = new ArrayList<>();
         for (List<NodeConfig> replicas : site.listReplicaSets()) {
             String setName = client.getVersion().config().getReplicaSetName(replicas.get(0));
-            handovers.add(
-                    SetHandover.completeJournal(site, selectSet(cuts, setName), selectSet(oldCuts, setName), progress));
+            SetHandover handover =
+                    SetHandover.completeJournal(site, selectSet(cuts, setName), selectSet(oldCuts, setName), progress);
+            handover.extendPeers(site, selectSet(cuts, setName));
+            handovers.add(handover);
         }
         boolean lossless = handovers.stream().allMatch(SetHandover::lossless);
         List<JournalCut> allCuts =

@@ -115,12 +115,7 @@ final class NodeRunner {
     Optional<ReplicaOptions> runTradingDay(
             AdminService admin, BooleanSupplier isStopRequested, Set<String> knownNames, boolean isRoleChange)
             throws IOException {
-        ArchiveLink archiveLink =
-                new ArchiveLink(dataDirectory, ArchiveRoot.findForNode(version.directory(), nodeConfig));
-        if (nodeConfig.kind().isReplicated()) {
-            archiveLink.detectInheritedVolume(startConfig.day());
-            archiveLink.attachArchive();
-        }
+        ArchiveLink archiveLink = openArchiveLink();
         LOG.info(
                 "starting {} on trading day {}: pid {}, data directory {}, spin {} ns",
                 nodeConfig.name(),
@@ -185,6 +180,16 @@ final class NodeRunner {
         return !hasLostData && node instanceof ReplicatedNode replicated
                 ? replicated.getReplica().findRecoveredOptions()
                 : Optional.empty();
+    }
+
+    private ArchiveLink openArchiveLink() throws IOException {
+        ArchiveLink archiveLink =
+                new ArchiveLink(dataDirectory, ArchiveRoot.findForNode(version.directory(), nodeConfig));
+        if (nodeConfig.kind().isReplicated()) {
+            archiveLink.detectInheritedVolume(startConfig.day());
+            archiveLink.attachArchive();
+        }
+        return archiveLink;
     }
 
     private HttpServices startHttpServices(Set<String> knownNodeNames) throws IOException {

@@ -38,6 +38,7 @@ final class DisasterScenario {
     private static final long SEED_OFFSET = Long.getLong("wex.disaster.seed.offset", 0);
 
     private final Simulation simulation;
+    private final RunLog log;
     private final RandomGenerator random;
     private final List<SimulatedSite> sites = new ArrayList<>();
     private final List<LedgerMember> members;
@@ -48,8 +49,9 @@ final class DisasterScenario {
     /** A sequenced report as a member got it. */
     record Receipt(LedgerMember.StreamKey stream, long sequence, ReportType type, Reason reason, long timestampNs) {}
 
-    private DisasterScenario(Simulation simulation, boolean hasStandby) {
+    private DisasterScenario(Simulation simulation, RunLog log, boolean hasStandby) {
         this.simulation = simulation;
+        this.log = log;
         this.random = simulation.getRandom();
         RunParameters parameters = RunParameters.draw(random).withSetting("sync_before_ack", "true");
         List<Account> accounts = Accounts.generate(parameters.sessionCount(), 0, random).stream()
@@ -103,24 +105,28 @@ final class DisasterScenario {
      */
     static void runScript(long seed, boolean hasStandby, Consumer<DisasterScenario> script) {
         try (Simulation simulation = new Simulation(seed + SEED_OFFSET)) {
-            new RunLog(Boolean.getBoolean("wex.disaster.trace") ? System.out::println : null)
-                    .capture(simulation, () -> {
-                        DisasterScenario scenario = new DisasterScenario(simulation, hasStandby);
-                        scenario.members.forEach(LedgerMember::start);
-                        scenario.sendRequest();
-                        scenario.waitForSite(scenario.getActiveSite(), SiteFile.Role.ACTIVE);
-                        if (hasStandby) {
-                            scenario.waitForSite(scenario.getOtherSite(), SiteFile.Role.STANDBY);
-                        }
-                        scenario.waitForAcceptances();
-                        script.accept(scenario);
-                        scenario.compareLedgers();
-                    });
+            RunLog log = new RunLog(Boolean.getBoolean("wex.disaster.trace") ? System.out::println : null);
+            log.capture(simulation, () -> {
+                DisasterScenario scenario = new DisasterScenario(simulation, log, hasStandby);
+                scenario.members.forEach(LedgerMember::start);
+                scenario.sendRequest();
+                scenario.waitForSite(scenario.getActiveSite(), SiteFile.Role.ACTIVE);
+                if (hasStandby) {
+                    scenario.waitForSite(scenario.getOtherSite(), SiteFile.Role.STANDBY);
+                }
+                scenario.waitForAcceptances();
+                script.accept(scenario);
+                scenario.compareLedgers();
+            });
         }
     }
 
     Simulation getSimulation() {
         return simulation;
+    }
+
+    RunLog getLog() {
+        return log;
     }
 
     SimulatedSite getActiveSite() {

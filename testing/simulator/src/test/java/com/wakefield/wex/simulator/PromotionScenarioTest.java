@@ -172,6 +172,24 @@ class PromotionScenarioTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {50, 51})
+    void shouldDownloadNoSnapshotToAReplicaThatLacksOnlyTheLastEntries(long seed) {
+        runScript(seed, () -> {
+            scenario.getActiveSite()
+                    .setBlocked(scenario.getOtherSite().getNodes().get(0).getName(), true);
+            scenario.waitForAcceptances();
+            scenario.getSimulation().runFor(Duration.ofMillis(200));
+            scenario.getActiveSite().losePower();
+
+            runPromotion(true, Victim.COMMAND, 0);
+            scenario.resumeAtOtherSite();
+
+            assertThat(scenario.getLog().getEventCounts().keySet())
+                    .noneMatch(event -> event.contains("downloading the snapshot"));
+        });
+    }
+
     private void runScript(long seed, Runnable script) {
         DisasterScenario.runScript(seed, true, started -> {
             scenario = started;

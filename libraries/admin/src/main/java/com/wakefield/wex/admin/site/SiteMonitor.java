@@ -156,11 +156,11 @@ public final class SiteMonitor {
     }
 
     /** Repeats the requests until this node has learned of the fence, as it does of any change. */
+    @SuppressWarnings("FutureReturnValueIgnored")
     private void sendFenceRequests() {
         if (isReplacedBy(knownSuccessor)) {
             for (NodeConfig replica : configHolder.getVersion().config().getNodes(NodeKind.REPLICA)) {
-                var unused = getConnection(replica.getEndpoint(Service.ADMIN))
-                        .sendRequest(FENCE_IF_REPLACED, knownSuccessor);
+                getConnection(replica.getEndpoint(Service.ADMIN)).sendRequest(FENCE_IF_REPLACED, knownSuccessor);
             }
             fenceTimer.schedule(POLL_INTERVAL_NS);
         }

@@ -20,6 +20,9 @@ import com.wakefield.wex.transport.Disk;
  * to another. Every method blocks on the disk.
  */
 public final class FencedJournal {
+    /** What a standby lacks at the peak. Each batch costs several round trips between the sites. */
+    private static final int BATCH_LENGTH = 1 << 20;
+
     private final Disk disk;
     private final LogSizes sizes;
     private final DataIdentity identity;
@@ -53,7 +56,7 @@ public final class FencedJournal {
     /** Returns one batch of whole entries from {@code position}, or none if no intact entry starts there. */
     public byte[] readEntries(long position) {
         try (SegmentFiles files = openFiles()) {
-            RecordBuffer records = new RecordBuffer(RecordBuffer.BATCH_LENGTH);
+            RecordBuffer records = new RecordBuffer(BATCH_LENGTH);
             byte[] entries = new byte[records.load(files, position, index.getEndPosition())];
             records.getBuffer().getBytes(0, entries);
             return entries;
