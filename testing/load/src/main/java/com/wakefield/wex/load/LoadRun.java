@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.wakefield.wex.checker.history.HistoryFile;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.TextFiles;
+import com.wakefield.wex.load.feed.FeedSites;
 import com.wakefield.wex.load.feed.FeedSummary;
 import com.wakefield.wex.load.feed.SubscriberGroup;
 import com.wakefield.wex.load.feed.SubscriberLoad;
@@ -152,8 +153,7 @@ public final class LoadRun implements AutoCloseable {
                     ? SubscriberGroup.createDefaults(options.subscribers)
                     : SubscriberGroup.readFile(options.subscriberGroups);
             subscribers = SubscriberLoad.start(
-                    config,
-                    options.otherSiteNodes,
+                    new FeedSites(config, options.otherSiteNodes),
                     groups,
                     options.feedTransport,
                     options.seed,

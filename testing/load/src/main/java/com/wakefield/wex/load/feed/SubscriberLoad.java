@@ -6,9 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.wakefield.wex.checker.history.History;
 import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.FeedTransport;
-import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.Listing;
-import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.server.cpu.CpuAffinity;
 import com.wakefield.wex.transport.DescriptorBudget;
@@ -44,11 +42,10 @@ public final class SubscriberLoad implements AutoCloseable {
 
     /**
      * Connects every {@code shardCount}-th subscriber of {@code groups}, from {@code shardIndex}, to the last tier of
-     * relays, with those of {@code otherSiteNodes} as the last resort. Returns when all of them have their books.
+     * relays. Returns when all of them have their books.
      */
     public static SubscriberLoad start(
-            ClusterConfig cluster,
-            List<NodeConfig> otherSiteNodes,
+            FeedSites sites,
             List<SubscriberGroup> groups,
             FeedTransport transport,
             long seed,
@@ -63,7 +60,7 @@ public final class SubscriberLoad implements AutoCloseable {
                 transport == FeedTransport.TCP ? 0 : computeDatagramShare(shardSubscriberCount, progress);
         SubscriberLoad load = new SubscriberLoad();
         try {
-            for (List<SubscriberPlan> groupPlans : drawPlans(cluster.listings(), groups, seed)) {
+            for (List<SubscriberPlan> groupPlans : drawPlans(sites.cluster().listings(), groups, seed)) {
                 List<SubscriberPlan> plans = groupPlans.stream()
                         .filter(plan -> plan.index() % shardCount == shardIndex)
                         .toList();
@@ -71,8 +68,7 @@ public final class SubscriberLoad implements AutoCloseable {
                 for (int index = 0; index < threadCount; index++) {
                     List<SubscriberPlan> threadPlans =
                             plans.subList(index * plans.size() / threadCount, (index + 1) * plans.size() / threadCount);
-                    load.threads.add(
-                            new SubscriberThread(cluster, otherSiteNodes, threadPlans, datagramShare, outputDirectory));
+                    load.threads.add(new SubscriberThread(sites, threadPlans, datagramShare, outputDirectory));
                 }
             }
             load.threads.forEach(SubscriberThread::waitUntilConnected);

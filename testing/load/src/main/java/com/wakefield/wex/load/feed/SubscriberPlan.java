@@ -6,9 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.Conflation;
 import com.wakefield.wex.client.feed.FeedOptions;
-import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.marketdata.FeedTopology;
 import com.wakefield.wex.transport.Credentials;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -57,11 +54,11 @@ record SubscriberPlan(int index, SubscriberGroup group, int depth, List<Long> sy
                 .sum();
     }
 
-    FeedOptions createOptions(ClusterConfig cluster, List<NodeConfig> otherSiteNodes, Credentials credentials) {
+    FeedOptions createOptions(FeedSites sites, Credentials credentials) {
         return new FeedOptions(
-                new FeedTopology(cluster).getEdgeRelays(index, otherSiteNodes),
+                sites.listRelays(index),
                 credentials,
-                cluster.tradingDay(),
+                sites.cluster().tradingDay(),
                 new Conflation(depth, group.intervalMs()));
     }
 }

@@ -10,8 +10,6 @@ import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.FeedTransport;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
-import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.EventLoop;
@@ -39,8 +37,7 @@ final class SubscriberThread {
 
     private static final long MIN_UNREAD_RECORD_NS = MILLISECONDS.toNanos(1);
 
-    private final ClusterConfig cluster;
-    private final List<NodeConfig> otherSiteNodes;
+    private final FeedSites sites;
     private final List<Account> accounts;
     private final List<SubscriberPlan> plans;
     private final int maxDatagramSubscriberCount;
@@ -63,16 +60,10 @@ final class SubscriberThread {
     private boolean stopped;
 
     /** Starts the thread, which starts to connect. The first {@code datagramShare} of the subscribers may use UDP. */
-    SubscriberThread(
-            ClusterConfig cluster,
-            List<NodeConfig> otherSiteNodes,
-            List<SubscriberPlan> plans,
-            double datagramShare,
-            Path outputDirectory)
+    SubscriberThread(FeedSites sites, List<SubscriberPlan> plans, double datagramShare, Path outputDirectory)
             throws IOException {
-        this.cluster = cluster;
-        this.otherSiteNodes = otherSiteNodes;
-        this.accounts = cluster.getAccounts(AccessProtocol.FEED);
+        this.sites = sites;
+        this.accounts = sites.cluster().getAccounts(AccessProtocol.FEED);
         if (accounts.isEmpty()) {
             throw new IllegalArgumentException("subscribers need an account with protocol feed in credentials.csv");
         }
@@ -220,9 +211,7 @@ final class SubscriberThread {
             FeedTransport transport =
                     subscribers.size() < maxDatagramSubscriberCount ? FeedTransport.AUTO : FeedTransport.TCP;
             subscribers.add(new LoadSubscriber(
-                    this,
-                    plan,
-                    plan.createOptions(cluster, otherSiteNodes, credentials).withTransport(transport)));
+                    this, plan, plan.createOptions(sites, credentials).withTransport(transport)));
         }
     }
 
