@@ -318,6 +318,7 @@
       <field name="ClOrdID" required="Y"/>
       <field name="MassCancelRequestType" required="Y"/>
       <field name="Symbol" required="N"/>
+      <field name="CancelAllSessions" required="N"/>
       <field name="SymbolSfx" required="N"/>
       <field name="Side" required="N"/>
       <field name="TransactTime" required="N" use="ignored"/>
@@ -1161,5 +1162,6 @@
     <field number="5009" name="TickSize" type="PRICE"/>
     <field number="5010" name="CollarBasisPoints" type="INT"/>
     <field number="5011" name="LuldTier" type="INT"/>
+    <field number="5012" name="CancelAllSessions" type="BOOLEAN"/>
   </fields>
 </fix>

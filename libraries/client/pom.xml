@@ -15,7 +15,7 @@
   <properties>
     <client.repository.skip>false</client.repository.skip>
     <restricted.artifacts>*:*</restricted.artifacts>
-    <allowed.artifacts>*:wex-protocol,*:wex-transport,org.agrona,org.jspecify,org.slf4j,org.hdrhistogram,at.yawk.lz4</allowed.artifacts>
+    <allowed.artifacts>*:wex-protocol,*:wex-transport,org.agrona,org.jspecify,org.slf4j,org.hdrhistogram,at.yawk.lz4,com.paritytrading.nassau,com.paritytrading.foundation</allowed.artifacts>
   </properties>
 
   <dependencies>
@@ -23,6 +23,11 @@
       <groupId>com.wakefield.wex</groupId>
       <artifactId>wex-transport</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.paritytrading.nassau</groupId>
+      <artifactId>nassau-core</artifactId>
+      <version>1.0.0</version>
     </dependency>
     <dependency>
       <groupId>com.wakefield.wex</groupId>

@@ -59,6 +59,7 @@
       <validValue name="SESSION_RULES_MISSING">25</validValue>
       <validValue name="TRADING_PHASE">26</validValue>
       <validValue name="SHORT_SALE_PRICE">27</validValue>
+      <validValue name="MEMBER_CANCEL">28</validValue>
       <validValue name="INVALID_ATTRIBUTE">30</validValue>
       <validValue name="PARTITION_RECOVERED">40</validValue>
       <validValue name="EXPIRED_UNSENT">41</validValue>
@@ -198,6 +199,22 @@
   <sbe:message name="OrderCredit" id="175" sinceVersion="4"
     description="From a gateway that cannot keep up with a native login whose requests state deadlines. Valid for 100 ms.">
     <field name="requestsPerSecond" id="1" type="int32" description="Cancels included. 0 ends the limit."/>
+  </sbe:message>
+
+  <sbe:message name="OpenOrdersQuery" id="176" sinceVersion="4" description="To a partition, through the gateway.">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="cursorOrderId" id="2" type="int64" description="0, or that of the previous page, like the next field."/>
+    <field name="cursorIndex" id="3" type="int32"/>
+    <field name="session" id="4" type="int32"/>
+    <field name="partition" id="5" type="uint16"/>
+  </sbe:message>
+
+  <sbe:message name="OpenOrdersPage" id="177" sinceVersion="4" description="The payload is up to 512 OpenOrder frames.">
+    <field name="queryId" id="1" type="int64"/>
+    <field name="cursorOrderId" id="2" type="int64" description="0 in the last page."/>
+    <field name="cursorIndex" id="3" type="int32"/>
+    <field name="session" id="4" type="int32"/>
+    <field name="lastReportSequence" id="5" type="int64" description="The page shows its orders as of this report."/>
   </sbe:message>
 
   <sbe:message name="OpenOrder" id="178" sinceVersion="4" description="A resting order, in the payload of a list.">

@@ -69,6 +69,7 @@ final class InputFormatter {
                 text.append(" self_trade_prevention=").append(EnumNames.format(prevention));
             }
         }
+        text.append(OrderFlags.coversAllSessions(request.flags()) ? " all_sessions=true" : "");
         appendUnlessZero(text, "quantity", request.quantity());
         if (request.price() != 0) {
             text.append(" price=").append(Prices.format(request.price()));

@@ -89,9 +89,14 @@ public final class OrderCommand {
     @Command(name = "mass-cancel", description = "Cancels the session's orders in one symbol, or in all.")
     void cancelAllOrders(
             @Mixin OperatorLogin login,
+            @Option(names = "--all-sessions", description = "Also those of the member's other sessions.")
+                    boolean coversAllSessions,
             @Parameters(paramLabel = "SYMBOL", arity = "0..1") @Nullable String symbolText) {
         login.requireExplicitSession();
         long symbol = symbolText == null ? Symbols.ALL : Symbols.encode(symbolText);
-        login.sendCancel(session -> session.massCancel(symbol));
+        login.sendCancel(
+                coversAllSessions
+                        ? session -> session.massCancelAllSessions(symbol)
+                        : session -> session.massCancel(symbol));
     }
 }

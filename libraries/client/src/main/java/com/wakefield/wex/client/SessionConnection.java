@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.client.failover.GatewayConnector;
+import com.wakefield.wex.client.listing.OpenOrderLister;
+import com.wakefield.wex.client.listing.RestingOrder;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.PartitionLists;
@@ -16,6 +18,7 @@ import com.wakefield.wex.protocol.codec.LoginAcceptedDecoder;
 import com.wakefield.wex.protocol.codec.LoginEncoder;
 import com.wakefield.wex.protocol.codec.LoginRejectReason;
 import com.wakefield.wex.protocol.codec.LoginRejectedDecoder;
+import com.wakefield.wex.protocol.codec.OpenOrdersPageDecoder;
 import com.wakefield.wex.protocol.codec.OrderCreditDecoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReplayStart;
@@ -35,6 +38,7 @@ import com.wakefield.wex.transport.Timer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2IntHashMap;
@@ -72,6 +76,7 @@ final class SessionConnection implements GatewayConnector.Handler {
     private final GatewayConnector connector;
     private final GatewayFinder gatewayFinder;
     private final long clientId;
+    private @Nullable OpenOrderLister orderLister;
     private ReplayStart replayStart;
     private int tradingDay = SessionOptions.CURRENT_DAY;
     private int loginNumber;
@@ -162,6 +167,16 @@ final class SessionConnection implements GatewayConnector.Handler {
         return result;
     }
 
+    void requestOpenOrders(Consumer<List<RestingOrder>> callback) {
+        if (closed) {
+            throw new IllegalStateException("the session is closed");
+        }
+        if (orderLister == null) {
+            orderLister = new OpenOrderLister(loop, new ListedLogin());
+        }
+        orderLister.addRequest(callback);
+    }
+
     /** Sends {@code request} if the session is logged in. Otherwise the next login sends it from the retry queue. */
     void send(StoredRequest request) {
         if (loggedIn
@@ -182,6 +197,9 @@ final class SessionConnection implements GatewayConnector.Handler {
     void close() {
         closed = true;
         loggedIn = false;
+        if (orderLister != null) {
+            orderLister.close();
+        }
         staleOrderTimer.cancel();
         throttleTimer.cancel();
         deadlineClock.stop();
@@ -210,6 +228,9 @@ final class SessionConnection implements GatewayConnector.Handler {
         failedAttemptCount = 0;
         caughtUp = false;
         replayProgress.reset();
+        if (orderLister != null) {
+            orderLister.restartListing();
+        }
         throttle.setCredit(0, loop.getNowNs());
         deadlineClock.start(connection);
         gatewayFinder.enableQueries(connection, connector.getEndpoint(), options.gateways());
@@ -240,6 +261,11 @@ final class SessionConnection implements GatewayConnector.Handler {
             case TimeReplyDecoder.TEMPLATE_ID -> deadlineClock.onReply(frame.decode(timeReplyDecoder));
             case OrderCreditDecoder.TEMPLATE_ID ->
                 throttle.setCredit(frame.decode(new OrderCreditDecoder()).requestsPerSecond(), loop.getNowNs());
+            case OpenOrdersPageDecoder.TEMPLATE_ID -> {
+                if (orderLister != null) {
+                    orderLister.onPage(frame);
+                }
+            }
             case GatewayQueryDecoder.TEMPLATE_ID -> gatewayFinder.forwardQuery(frame);
             case StopSendingDecoder.TEMPLATE_ID -> {
                 stopSending();
@@ -287,6 +313,9 @@ final class SessionConnection implements GatewayConnector.Handler {
         }
         if (report.requestId() != 0) {
             retryQueue.onAnswer(report, partitionCount);
+        }
+        if (orderLister != null) {
+            orderLister.onReport(report);
         }
         listener.onReport(report);
         if (++reportCount % REPORTS_PER_HEARTBEAT_CHECK == 0
@@ -402,5 +431,27 @@ final class SessionConnection implements GatewayConnector.Handler {
     private void terminate(String cause) {
         close();
         listener.onTerminate("session " + options.credentials().username() + " ended: " + cause);
+    }
+
+    private final class ListedLogin implements OpenOrderLister.Login {
+        @Override
+        public @Nullable Connection findConnection() {
+            return isCaughtUp() ? connector.getConnection() : null;
+        }
+
+        @Override
+        public int getSession() {
+            return session;
+        }
+
+        @Override
+        public int getPartitionCount() {
+            return partitionCount;
+        }
+
+        @Override
+        public long getLastReportSequence(int partition) {
+            return positions.get(session, partition);
+        }
     }
 }

@@ -1,5 +1,6 @@
 package com.wakefield.wex.client;
 
+import com.wakefield.wex.client.listing.RestingOrder;
 import com.wakefield.wex.protocol.LoginFlags;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Requests;
@@ -13,6 +14,7 @@ import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
 import com.wakefield.wex.transport.EventLoop;
 import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -160,8 +162,15 @@ public final class TradingSession implements AutoCloseable {
      * yet. It uses the order ID after {@link #getHighestOrderId}. For {@link Symbols#ALL}, each partition answers.
      */
     public long massCancel(long symbol) {
-        startRequest(Action.MASS_CANCEL, Math.min(getHighestOrderId(), Long.MAX_VALUE - 1) + 1, symbol, 0);
-        return sendRequest(requestDecoder, Attributes.NONE, true);
+        return sendNewMassCancel(symbol, OrderFlags.NONE);
+    }
+
+    /**
+     * Like {@link #massCancel(long)}, but also cancels the open orders of the member's other sessions, native and FIX.
+     * If a failure makes the library resend it, it cancels their newer orders too.
+     */
+    public long massCancelAllSessions(long symbol) {
+        return sendNewMassCancel(symbol, OrderFlags.ALL_SESSIONS);
     }
 
     /**
@@ -189,6 +198,16 @@ public final class TradingSession implements AutoCloseable {
                     "action " + request.action() + " cannot have the attributes" + attributes);
         }
         return sendRequest(Requests.checkFormat(request), attributes, request.orderId() > getHighestOrderId());
+    }
+
+    /**
+     * Passes the trading session's open orders to {@code callback}, as of the last report delivered before that call.
+     * It needs no replay, and waits until every partition is up. An earlier call that has not finished shares the
+     * result.
+     */
+    public void requestOpenOrders(Consumer<List<RestingOrder>> callback) {
+        loop.requireLoopThread();
+        connection.requestOpenOrders(callback);
     }
 
     public long getNextRequestId() {
@@ -243,7 +262,14 @@ public final class TradingSession implements AutoCloseable {
         connection.close();
     }
 
+    private long sendNewMassCancel(long symbol, int flags) {
+        startRequest(Action.MASS_CANCEL, Math.min(getHighestOrderId(), Long.MAX_VALUE - 1) + 1, symbol, 0)
+                .flags((short) flags);
+        return sendRequest(requestDecoder, Attributes.NONE, true);
+    }
+
     private long sendRequest(RequestDecoder request, Attributes attributes, boolean isNew) {
+        loop.requireLoopThread();
         if (connection.isClosed()) {
             throw new IllegalStateException("the session is closed");
         }
@@ -257,6 +283,7 @@ public final class TradingSession implements AutoCloseable {
     }
 
     private RequestEncoder startRequest(Action action, long orderId, long symbol, int quantity) {
+        loop.requireLoopThread();
         return requestEncoder
                 .action(action)
                 .orderId(orderId)

@@ -78,6 +78,20 @@ public final class MassCanceler {
         }
     }
 
+    /** Cancels the orders of the other sessions of the member of {@code requester}, in {@code book} or in all. */
+    void cancelOtherSessions(Session requester, @Nullable OrderBook book) {
+        List<Session> sessions = state.getSessions().stream()
+                .filter(session -> session != requester && session.memberId == requester.memberId)
+                .toList();
+        cancelOpenOrders(sessions, book, Reason.MEMBER_CANCEL);
+        // As for a session's own, this bounds the queues however often a member asks.
+        for (Session session : sessions) {
+            if (session.massCancels.size() > 1) {
+                continueOldestMassCancel(session);
+            }
+        }
+    }
+
     /** Runs one step for the next session in round-robin order, if any has an unfinished mass cancel. */
     void continueNextMassCancel() {
         Session session = state.cancelingSessions.peek();

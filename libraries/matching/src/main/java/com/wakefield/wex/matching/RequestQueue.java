@@ -3,6 +3,7 @@ package com.wakefield.wex.matching;
 import com.wakefield.wex.matching.prefetch.RequestPrefetcher;
 import com.wakefield.wex.matching.sweep.SweepMeter;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.Symbols;
@@ -138,6 +139,9 @@ public final class RequestQueue {
         session.raiseMark(request.orderId);
         if (request.isListed() || request.symbol == Symbols.ALL) {
             massCanceler.startMassCancel(session, request);
+            if (OrderFlags.coversAllSessions(request.flags) && state.rules.hasMemberCancels()) {
+                massCanceler.cancelOtherSessions(session, state.findBook(request.symbol));
+            }
         } else {
             reports.reportRefused(session, request, ReportType.REJECTED, Reason.UNKNOWN_SYMBOL);
         }

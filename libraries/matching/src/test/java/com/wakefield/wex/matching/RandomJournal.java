@@ -388,7 +388,9 @@ final class RandomJournal {
             request.timeInForce(occursOnceIn(2) ? TimeInForce.ON_OPEN : TimeInForce.ON_CLOSE);
         }
         if (hasProtections && occursOnceIn(3)) {
-            request.flags((short) random.nextInt(OrderFlags.ALL + 1));
+            boolean coversAllSessions = action == Action.MASS_CANCEL && orderId % 2 == 0;
+            request.flags(
+                    (short) (random.nextInt(OrderFlags.ALL + 1) | (coversAllSessions ? OrderFlags.ALL_SESSIONS : 0)));
         }
         if (isFieldInvalid()) {
             int fieldOffset = random.nextInt(RequestEncoder.sideEncodingOffset(), RequestEncoder.ENCODED_LENGTH);

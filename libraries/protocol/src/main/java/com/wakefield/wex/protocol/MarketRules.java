@@ -23,6 +23,9 @@ public final class MarketRules {
     /** Partitions are numbered from 0 to one less than this value. */
     public static final int MAX_PARTITION_COUNT = 1_000;
 
+    /** The DirectoryEntry frames that answer one DirectoryRequest, unless fewer remain. */
+    public static final int DIRECTORY_PAGE_SIZE = 256;
+
     /** The most orders that one input of a mass cancel removes. */
     public static final int MASS_CANCEL_STEP_SIZE = 256;
 

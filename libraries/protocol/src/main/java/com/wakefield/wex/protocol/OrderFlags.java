@@ -20,10 +20,17 @@ public final class OrderFlags {
 
     public static final int ALL = CANCEL_BOTH | POST_ONLY;
 
+    /** Not a flag of orders: a mass cancel with it also covers the other sessions of its member. */
+    public static final int ALL_SESSIONS = 8;
+
     private OrderFlags() {}
 
     public static short encode(boolean postOnly, SelfTradePrevention selfTradePrevention) {
         return (short) ((postOnly ? POST_ONLY : NONE) | selfTradePrevention.value());
+    }
+
+    public static boolean coversAllSessions(int flags) {
+        return (flags & ALL_SESSIONS) != 0;
     }
 
     public static boolean isPostOnly(int flags) {

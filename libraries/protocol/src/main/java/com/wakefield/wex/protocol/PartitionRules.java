@@ -66,6 +66,11 @@ public record PartitionRules(int version, int maxOpenOrdersPerSession, int maxOp
         return version >= 4;
     }
 
+    /** Returns whether a mass cancel can cover all sessions of its member. */
+    public boolean hasMemberCancels() {
+        return version >= 4;
+    }
+
     /** Before version 3, each mass cancel runs a step at once, and can count orders that an earlier one covers. */
     public boolean hasOrderedMassCancels() {
         return version >= 3;

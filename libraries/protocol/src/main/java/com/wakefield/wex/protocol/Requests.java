@@ -28,8 +28,9 @@ public final class Requests {
         if (action == Action.SBE_UNKNOWN || action == Action.NULL_VAL) {
             throw new ProtocolException("request has undefined action " + request.actionRaw());
         }
-        if ((request.flags() & ~OrderFlags.ALL) != 0) {
-            throw new ProtocolException("request has flags " + request.flags() + ", expected 0 to " + OrderFlags.ALL);
+        int maxFlags = action == Action.MASS_CANCEL ? OrderFlags.ALL | OrderFlags.ALL_SESSIONS : OrderFlags.ALL;
+        if (request.flags() > maxFlags) {
+            throw new ProtocolException("request has flags " + request.flags() + ", expected 0 to " + maxFlags);
         }
         return request;
     }

@@ -58,6 +58,7 @@ public final class EventLoop implements AutoCloseable {
 
     private @Nullable FrameCompressor compressor;
     private EventRecorder eventRecorder = (kind, text) -> {};
+    private @Nullable Thread runningThread;
     private volatile boolean waiting;
     private long nowNs;
     private long workStartNs;
@@ -251,6 +252,25 @@ public final class EventLoop implements AutoCloseable {
 
     /** Runs one iteration, waiting up to {@code maxWaitNs} for work. A positive result means that more may be ready. */
     public int runOnce(long maxWaitNs) {
+        runningThread = Thread.currentThread();
+        try {
+            return runIteration(maxWaitNs);
+        } finally {
+            runningThread = null;
+        }
+    }
+
+    /** Throws an IllegalStateException if another thread is running this loop. Between runs, any thread may use it. */
+    public void requireLoopThread() {
+        Thread thread = runningThread;
+        if (thread != null && thread != Thread.currentThread()) {
+            throw new IllegalStateException("thread '" + Thread.currentThread().getName()
+                    + "' has called an object whose event loop runs on thread '" + thread.getName()
+                    + "'; pass the call to EventLoop.execute");
+        }
+    }
+
+    private int runIteration(long maxWaitNs) {
         frameReader.getBudget().startIteration();
         int workCount = pollNetwork(maxWaitNs > 0 && trySleepForBatch() ? 0 : maxWaitNs);
         for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {

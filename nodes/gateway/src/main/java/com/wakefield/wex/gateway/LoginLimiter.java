@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.timing.TokenBucket;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.HashMap;

@@ -22,6 +22,7 @@ import com.wakefield.wex.protocol.codec.LinkProbeReplyEncoder;
 import com.wakefield.wex.protocol.codec.LoginDecoder;
 import com.wakefield.wex.protocol.codec.LoginRejectReason;
 import com.wakefield.wex.protocol.codec.LoginRejectedEncoder;
+import com.wakefield.wex.protocol.codec.OpenOrdersQueryDecoder;
 import com.wakefield.wex.protocol.codec.OrderRequestDecoder;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.ResumeStreamDecoder;
@@ -258,6 +259,8 @@ final class MemberConnection implements ConnectionHandler {
                 && frame.getType() == FixPartitionMassCancelDecoder.TEMPLATE_ID
                 && account.protocol().isFix()) {
             login.onPartitionMassCancel(frame.decode(new FixPartitionMassCancelDecoder()), connection.getArrivalNs());
+        } else if (login != null && frame.getType() == OpenOrdersQueryDecoder.TEMPLATE_ID) {
+            forwardOpenOrdersQuery(frame);
         } else if (frame.getType() == EnableGatewayQueriesDecoder.TEMPLATE_ID) {
             forwardsQueries = true;
         } else if (disconnectTimer != null && frame.getType() == StopSendingDecoder.TEMPLATE_ID) {
@@ -375,6 +378,17 @@ final class MemberConnection implements ConnectionHandler {
         if (partition < partitions.size() && partitions.get(partition).hasResponsivePrimary()) {
             connection.append(new GatewayOfferEncoder());
             getMover().onOffer(account.session());
+        }
+    }
+
+    private void forwardOpenOrdersQuery(Frame frame) {
+        OpenOrdersQueryDecoder query = frame.decode(new OpenOrdersQueryDecoder());
+        if (query.session() != account.session() || query.partition() >= partitions.size()) {
+            throw new ProtocolException("OpenOrdersQuery has session " + query.session() + " and partition "
+                    + query.partition() + ", expected " + account.session() + " and less than " + partitions.size());
+        }
+        if (directory.getPolicy(account.member()).admitQuery(loop.getNowNs())) {
+            partitions.get(query.partition()).forwardOpenOrdersQuery(query, connection);
         }
     }
 

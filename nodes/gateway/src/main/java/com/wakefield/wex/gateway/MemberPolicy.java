@@ -2,10 +2,15 @@ package com.wakefield.wex.gateway;
 
 import com.wakefield.wex.config.MemberRules;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
+import com.wakefield.wex.transport.timing.TokenBucket;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a member's rules that a gateway applies. All of the member's logins at the gateway share it. */
 final class MemberPolicy {
+    /** A page takes a partition up to 0.1 ms. */
+    private static final int MAX_QUERIES_PER_SECOND = 200;
+
+    private final TokenBucket queryBucket = new TokenBucket(MAX_QUERIES_PER_SECOND, MAX_QUERIES_PER_SECOND / 10);
     private int maxOrdersPerSecond;
     private int defaultGracePeriodMs;
     private @Nullable TokenBucket orderBucket;
@@ -21,6 +26,11 @@ final class MemberPolicy {
     /** Returns whether one more enter or replace is within the rate limit, and counts it if so. */
     boolean admitOrder(long nowNs) {
         return orderBucket == null || orderBucket.tryTakeToken(nowNs);
+    }
+
+    /** Like {@link #admitOrder}, for a page of open orders. */
+    boolean admitQuery(long nowNs) {
+        return queryBucket.tryTakeToken(nowNs);
     }
 
     int resolveGracePeriodMs(int requestedMs) {

@@ -4,15 +4,20 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.protocol.Booleans;
+import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.LinkAckDecoder;
 import com.wakefield.wex.protocol.codec.LoginRenewalInputEncoder;
 import com.wakefield.wex.protocol.codec.OpenLinkEncoder;
+import com.wakefield.wex.protocol.codec.OpenOrdersPageDecoder;
+import com.wakefield.wex.protocol.codec.OpenOrdersQueryDecoder;
+import com.wakefield.wex.protocol.codec.OpenOrdersQueryEncoder;
 import com.wakefield.wex.protocol.codec.SeenReportEncoder;
 import com.wakefield.wex.protocol.codec.SessionInUseDecoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +38,7 @@ final class PartitionClient implements ReplicaLink.Listener, PrimaryLocator.List
     private final PartitionLogins logins;
     private final ReportSourceSelector sourceSelector;
     private final LongHashSet symbols = new LongHashSet();
+    private final Int2ObjectHashMap<Connection> queryingMembersBySession = new Int2ObjectHashMap<>();
 
     PartitionClient(EventLoop loop, ClusterConfig config, NodeConfig gateway, int index, Directory directory) {
         this.index = index;
@@ -114,6 +120,30 @@ final class PartitionClient implements ReplicaLink.Listener, PrimaryLocator.List
             primary.getConnection().append(new LoginRenewalInputEncoder()).session(session);
         }
         return primary != null;
+    }
+
+    /** Passes a member's OpenOrdersQuery to the primary, if there is one. The member repeats it until it has a page. */
+    void forwardOpenOrdersQuery(OpenOrdersQueryDecoder query, Connection member) {
+        ReplicaLink primary = locator.getPrimary();
+        if (primary != null) {
+            queryingMembersBySession.put(query.session(), member);
+            primary.getConnection()
+                    .append(new OpenOrdersQueryEncoder())
+                    .queryId(query.queryId())
+                    .cursorOrderId(query.cursorOrderId())
+                    .cursorIndex(query.cursorIndex())
+                    .session(query.session())
+                    .partition(index);
+        }
+    }
+
+    @Override
+    public void onOpenOrdersPage(Frame page) {
+        Connection member = queryingMembersBySession.get(
+                page.decode(new OpenOrdersPageDecoder()).session());
+        if (member != null && member.isOpen()) {
+            member.appendFrames(page.getBuffer(), page.getOffset(), page.getLength());
+        }
     }
 
     @Override

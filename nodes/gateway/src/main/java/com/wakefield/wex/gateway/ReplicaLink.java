@@ -17,6 +17,7 @@ import com.wakefield.wex.protocol.codec.LinkAckDecoder;
 import com.wakefield.wex.protocol.codec.LinkProbeReplyDecoder;
 import com.wakefield.wex.protocol.codec.ListedSymbolDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkEncoder;
+import com.wakefield.wex.protocol.codec.OpenOrdersPageDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.ReplicaStatusDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
@@ -59,6 +60,8 @@ final class ReplicaLink implements ConnectionHandler {
         void onSymbol(long symbol);
 
         void onSessionInUse(SessionInUseDecoder refusal);
+
+        void onOpenOrdersPage(Frame page);
 
         ReportRouter getReportRouter();
     }
@@ -249,6 +252,7 @@ final class ReplicaLink implements ConnectionHandler {
                 listener.onStallChange();
             }
             case SessionInUseDecoder.TEMPLATE_ID -> listener.onSessionInUse(frame.decode(new SessionInUseDecoder()));
+            case OpenOrdersPageDecoder.TEMPLATE_ID -> listener.onOpenOrdersPage(frame);
             case ReplicaStatusDecoder.TEMPLATE_ID -> onStatus(frame);
             case ListedSymbolDecoder.TEMPLATE_ID ->
                 listener.onSymbol(frame.decode(new ListedSymbolDecoder()).symbol());

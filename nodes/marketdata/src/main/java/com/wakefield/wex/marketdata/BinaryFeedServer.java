@@ -18,6 +18,7 @@ import com.wakefield.wex.marketdata.conflation.SubscriberSession;
 import com.wakefield.wex.marketdata.conflation.UpdateSink;
 import com.wakefield.wex.marketdata.datagram.DatagramServer;
 import com.wakefield.wex.marketdata.datagram.DatagramSession;
+import com.wakefield.wex.marketdata.directory.DirectoryAccess;
 import com.wakefield.wex.marketdata.link.ChildLink;
 import com.wakefield.wex.marketdata.link.ChildLinks;
 import com.wakefield.wex.marketdata.link.ParentLink;
@@ -27,6 +28,7 @@ import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.codec.BookAgeProbeDecoder;
 import com.wakefield.wex.protocol.codec.DatagramOfferEncoder;
 import com.wakefield.wex.protocol.codec.DatagramsStartedEncoder;
+import com.wakefield.wex.protocol.codec.DirectoryRequestDecoder;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.FeedPingDecoder;
 import com.wakefield.wex.protocol.codec.FeedPongDecoder;
@@ -223,6 +225,7 @@ final class BinaryFeedServer implements Acceptor {
         private @Nullable SubscriberSession session;
         private @Nullable DatagramSession datagrams;
         private @Nullable ChildLink childLink;
+        private @Nullable DirectoryAccess directory;
         private PartitionSet usedPartitions = PartitionSet.NONE;
         private long heartbeatDueNs;
 
@@ -335,6 +338,17 @@ final class BinaryFeedServer implements Acceptor {
             }
         }
 
+        private void sendDirectoryPage(long afterSymbol) {
+            directory = directory == null ? new DirectoryAccess(conflator) : directory;
+            DirectBuffer page = directory.tryReadPage(afterSymbol, loop.getNowNs());
+            if (page == null) {
+                connection.disconnect(DisconnectReason.LIMIT_EXCEEDED, DirectoryAccess.LIMIT_TEXT);
+            } else {
+                connection.appendFrames(page, 0, page.capacity());
+                checkOutputQuota();
+            }
+        }
+
         private void checkInputQuota(SubscriberSession target) {
             if (reservation != null
                     && !reservation.trySetInputBytes(target.getRequests().getQueuedBytes())) {
@@ -426,6 +440,9 @@ final class BinaryFeedServer implements Acceptor {
                     openDatagrams(target, frame.decode(new OpenDatagramsDecoder()));
                 case StartDatagramsDecoder.TEMPLATE_ID ->
                     startDatagrams(frame.decode(new StartDatagramsDecoder()).token());
+                case DirectoryRequestDecoder.TEMPLATE_ID ->
+                    sendDirectoryPage(
+                            frame.decode(new DirectoryRequestDecoder()).afterSymbol());
                 case StopDatagramsDecoder.TEMPLATE_ID -> closeDatagrams();
                 default -> throw frame.createUnexpectedTypeException();
             }

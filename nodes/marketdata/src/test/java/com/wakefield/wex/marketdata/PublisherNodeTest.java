@@ -194,7 +194,8 @@ class PublisherNodeTest {
 
         assertThat(RecordedMetrics.collectFrom(feed.getNode(PUBLISHER)))
                 .containsEntry("background_failures task checkpoint", 1.0);
-        assertThat(disk.listFiles()).containsExactly("directory-id", "itch.index", "itch.log");
+        assertThat(disk.listFiles())
+                .containsExactly("directory-id", "itch.index", "itch.log", "trades.index", "trades.log");
         assertThat(subscriber.isCurrent()).isTrue();
         disk.setCapacityBytes(Long.MAX_VALUE);
         feed.tradeFor(1_000);

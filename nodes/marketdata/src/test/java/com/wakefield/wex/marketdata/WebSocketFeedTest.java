@@ -14,6 +14,7 @@ import com.wakefield.wex.config.Service;
 import com.wakefield.wex.config.TlsSettings;
 import com.wakefield.wex.marketdata.conflation.FeedLimits;
 import com.wakefield.wex.protocol.ControlInputs;
+import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.auction.AuctionInputs;
 import com.wakefield.wex.protocol.auction.HaltReason;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
@@ -131,6 +132,20 @@ class WebSocketFeedTest {
                 .endsWith("'bids':[['10.25',200,1],['0.0001',50,1]],'asks':[],"
                         + "'last_price':'10.25','last_quantity':100,'volume':100,'trade_count':1}");
         assertThat(client.messages.get(0)).isEqualTo("{'type':'logged_in','version':1,'trading_day':20270108}");
+    }
+
+    @Test
+    void shouldSendTheDirectory() {
+        List<String> symbols = cluster.listSymbols().stream().sorted().toList();
+        Client client =
+                new Client(LOGIN, "{'type':'directory'}", "{'type':'directory','after':'" + symbols.get(8) + "'}");
+
+        assertThat(client.waitForMessage("'symbol':'ACME'"))
+                .contains("{'symbol':'ACME','reference_price':'"
+                        + Prices.format(TestClusters.LISTINGS.get(0).referencePrice())
+                        + "','tick_size':'0.01','collar_basis_points':0,'luld_tier':0,'partition':0}")
+                .endsWith("'remaining_count':0}");
+        client.waitForMessage("'symbols':[{'symbol':'" + symbols.get(9) + "'");
     }
 
     @Test

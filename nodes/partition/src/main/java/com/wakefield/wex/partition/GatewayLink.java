@@ -2,6 +2,7 @@ package com.wakefield.wex.partition;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.wakefield.wex.partition.reports.OpenOrderPages;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
@@ -12,6 +13,7 @@ import com.wakefield.wex.protocol.codec.LinkAckEncoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginRenewalInputDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkDecoder;
+import com.wakefield.wex.protocol.codec.OpenOrdersQueryDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.RegisterSessionDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
@@ -98,6 +100,13 @@ final class GatewayLink {
                         frame.decode(new UnsubscribeReportsDecoder()).session()));
             case StartLiveReportsDecoder.TEMPLATE_ID -> startLiveReports(frame);
             case StopLiveReportsDecoder.TEMPLATE_ID -> reportSender.stopReports();
+            case OpenOrdersQueryDecoder.TEMPLATE_ID -> {
+                if (replica.getServingRole() == ReplicaRole.PRIMARY) {
+                    OpenOrdersQueryDecoder query = frame.decode(new OpenOrdersQueryDecoder());
+                    checkSession(query.session());
+                    OpenOrderPages.sendPage(replica.getDrainedStateMachine().getEngine(), query, connection);
+                }
+            }
             default -> throw frame.createUnexpectedTypeException();
         }
     }

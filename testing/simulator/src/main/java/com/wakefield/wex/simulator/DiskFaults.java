@@ -76,7 +76,7 @@ final class DiskFaults {
                     disk.flipBit(name, fileOffset, random.nextInt(Byte.SIZE));
                 }
             }
-            if (name.equals("itch.log") || name.equals("itch.index")) {
+            if (name.matches("(itch|trades)\\.(log|index)")) {
                 // A publisher reports damage to this file, and leaves it to the operator to empty the directory.
                 undoSchedule.add(() -> wipeDisk(node));
             }

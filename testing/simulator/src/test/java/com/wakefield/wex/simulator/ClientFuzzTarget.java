@@ -39,9 +39,11 @@ record ClientFuzzTarget(List<byte[]> sampleMessages, Consumer<EventLoop> clientS
     static FuzzTarget createForFeedClient() {
         FeedOptions options = new FeedOptions(
                 List.of(SERVER), CREDENTIALS, SimulatedCluster.TRADING_DAY, new Conflation(Book.MAX_DEPTH, 0));
-        return new ClientFuzzTarget(
-                SampleMessages.createRelayMessages(),
-                loop -> new FeedClient(loop, options, (book, changedSinceNs) -> {}).subscribe(Symbols.ALL));
+        return new ClientFuzzTarget(SampleMessages.createRelayMessages(), loop -> {
+            FeedClient client = new FeedClient(loop, options, (book, changedSinceNs) -> {});
+            client.subscribe(Symbols.ALL);
+            client.requestDirectory(symbols -> {});
+        });
     }
 
     @Override
@@ -74,6 +76,7 @@ record ClientFuzzTarget(List<byte[]> sampleMessages, Consumer<EventLoop> clientS
             session.enterMarket(1, SampleMessages.SYMBOL, Side.BUY, 100, TimeInForce.IOC);
         }
         session.reduce(1, SampleMessages.SYMBOL, 50);
+        session.requestOpenOrders(orders -> {});
         session.massCancel(2, Symbols.ALL);
     }
 

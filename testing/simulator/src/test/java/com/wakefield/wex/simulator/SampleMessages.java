@@ -20,6 +20,8 @@ import com.wakefield.wex.protocol.codec.BookConfirmationEncoder;
 import com.wakefield.wex.protocol.codec.BooleanType;
 import com.wakefield.wex.protocol.codec.DatagramOfferEncoder;
 import com.wakefield.wex.protocol.codec.DatagramsStartedEncoder;
+import com.wakefield.wex.protocol.codec.DirectoryEntryEncoder;
+import com.wakefield.wex.protocol.codec.DirectoryRequestEncoder;
 import com.wakefield.wex.protocol.codec.FeedPingEncoder;
 import com.wakefield.wex.protocol.codec.FeedPongEncoder;
 import com.wakefield.wex.protocol.codec.FeedStatusEncoder;
@@ -36,6 +38,9 @@ import com.wakefield.wex.protocol.codec.MoveSessionEncoder;
 import com.wakefield.wex.protocol.codec.OpenDatagramsEncoder;
 import com.wakefield.wex.protocol.codec.OpenFeedEncoder;
 import com.wakefield.wex.protocol.codec.OpenLinkEncoder;
+import com.wakefield.wex.protocol.codec.OpenOrderEncoder;
+import com.wakefield.wex.protocol.codec.OpenOrdersPageEncoder;
+import com.wakefield.wex.protocol.codec.OpenOrdersQueryEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderRequestEncoder;
 import com.wakefield.wex.protocol.codec.PackedBooksEncoder;
@@ -133,6 +138,7 @@ final class SampleMessages {
         return """
                 {"type":"subscribe","symbols":["ACME","NONE"],"min_sequences":{"ACME":1}}
                 {"type":"probe","time_ms":1234.5}
+                {"type":"directory","after":"A"}
                 {"type":"unsubscribe","symbols":"all"}
                 """.lines().toList();
     }
@@ -155,6 +161,10 @@ final class SampleMessages {
                         new ReportEncoder(),
                         report ->
                                 report.reportType(ReportType.BUSY).requestId(2).orderId(1)),
+                encode(
+                        new OpenOrdersPageEncoder(),
+                        page -> page.queryId(1),
+                        encode(new OpenOrderEncoder(), order -> order.firstOrderId(1))),
                 encode(new MoveSessionEncoder(), move -> {}, "gateway:7000".getBytes(StandardCharsets.UTF_8)),
                 encode(
                         new LoginRejectedEncoder(),
@@ -177,6 +187,7 @@ final class SampleMessages {
                 encode(new FeedPingEncoder(), ping -> ping.position(1)),
                 encode(new UpdateTimeEncoder(), time -> time.timeNs(1)),
                 encode(new BookConfirmationEncoder(), confirmation -> confirmation.timeNs(1)),
+                encode(new DirectoryEntryEncoder(), entry -> entry.symbol(SYMBOL)),
                 encode(new DatagramOfferEncoder(), offer -> offer.sessionId(1)),
                 encode(new DatagramsStartedEncoder(), started -> {}),
                 encode(new SubscribeRejectedEncoder(), rejected -> rejected.symbol(SYMBOL)));
@@ -222,6 +233,7 @@ final class SampleMessages {
     private static List<byte[]> createMemberMessages() {
         return List.of(
                 Frames.encodeLogin(TRADING_DAY, 1),
+                encode(new OpenOrdersQueryEncoder(), query -> query.session(1)),
                 Frames.encodeRequest(Action.ENTER, 1, 0, SYMBOL),
                 Frames.encodeRequest(Action.REPLACE, 2, 1, SYMBOL),
                 Frames.encodeRequest(Action.CANCEL, 3, 1, SYMBOL),
@@ -244,6 +256,7 @@ final class SampleMessages {
                         .byteArray(),
                 encode(new SubscribeBookEncoder(), subscribe -> subscribe.symbol(SYMBOL)),
                 encode(new FeedPongEncoder(), pong -> pong.position(1)),
+                encode(new DirectoryRequestEncoder(), request -> request.afterSymbol(SYMBOL)),
                 encode(new BookAgeProbeEncoder(), probe -> probe.timeNs(1)),
                 encode(new UnsubscribeBookEncoder(), unsubscribe -> unsubscribe.symbol(Symbols.ALL)),
                 encode(new OpenDatagramsEncoder(), open -> {}),
@@ -268,6 +281,7 @@ final class SampleMessages {
                                 .action(Action.CANCEL)
                                 .symbol(SYMBOL)),
                 encode(new RegisterSessionEncoder(), register -> register.session(1)),
+                encode(new OpenOrdersQueryEncoder(), query -> query.session(1).cursorOrderId(1)),
                 encode(new StartLiveReportsEncoder(), start -> start.position(1).startNumber(1)),
                 encode(new UnsubscribeReportsEncoder(), unsubscribe -> unsubscribe.session(2)));
     }

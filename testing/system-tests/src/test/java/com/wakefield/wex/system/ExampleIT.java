@@ -37,6 +37,18 @@ class ExampleIT extends SystemTestBase {
     }
 
     @Test
+    void shouldNameAMissingJvmOption() throws IOException, InterruptedException {
+        startExample(
+                        "FirstOrder",
+                        List.of("127.0.0.1:" + reservePorts(), "native-1", "password", "20270108"),
+                        "-Xshare:auto")
+                .waitFor();
+
+        assertThat(readExampleOutput().get(0))
+                .contains("needs the JVM option --add-opens java.base/jdk.internal.misc=ALL-UNNAMED");
+    }
+
+    @Test
     void shouldRunTheExampleAsTheManualDoes() throws IOException, InterruptedException {
         createCluster("");
         ClusterConfig config = loadClusterConfig();
@@ -112,9 +124,13 @@ class ExampleIT extends SystemTestBase {
     }
 
     private Process startExample(String name, List<String> arguments) throws IOException {
+        return startExample(name, arguments, "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED");
+    }
+
+    private Process startExample(String name, List<String> arguments, String jvmOption) throws IOException {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
+                jvmOption,
                 "-cp",
                 "../../cli/target/dist/lib/*",
                 SOURCE_DIRECTORY + name + ".java"));

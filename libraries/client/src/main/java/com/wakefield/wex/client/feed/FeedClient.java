@@ -3,11 +3,14 @@ package com.wakefield.wex.client.feed;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.wakefield.wex.client.listing.DirectoryDownload;
+import com.wakefield.wex.client.listing.ListedSymbol;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.BookConfirmationDecoder;
 import com.wakefield.wex.protocol.codec.DatagramOfferDecoder;
 import com.wakefield.wex.protocol.codec.DatagramsStartedDecoder;
+import com.wakefield.wex.protocol.codec.DirectoryEntryDecoder;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.OpenFeedEncoder;
 import com.wakefield.wex.protocol.codec.PackedBooksDecoder;
@@ -23,6 +26,7 @@ import com.wakefield.wex.transport.Timer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +63,7 @@ public final class FeedClient implements AutoCloseable {
     private long loadedSum;
 
     private @Nullable DatagramNegotiator datagrams;
+    private @Nullable DirectoryDownload directoryDownload;
 
     /** Whether a datagram was lost since the last confirmation, so that an update may follow an unseen one. */
     private boolean hasUnrepairedLoss;
@@ -121,6 +126,7 @@ public final class FeedClient implements AutoCloseable {
 
     /** Subscribes to a symbol in the wire form of {@link Symbols}, or to {@link Symbols#ALL}. May be repeated. */
     public void subscribe(long symbol) {
+        loop.requireLoopThread();
         if (symbol == Symbols.ALL) {
             subscribedToAll = true;
             sendSubscribe(symbol, 0);
@@ -135,6 +141,7 @@ public final class FeedClient implements AutoCloseable {
      * @throws IllegalStateException for a single symbol, while subscribed to all
      */
     public void unsubscribe(long symbol) {
+        loop.requireLoopThread();
         if (symbol == Symbols.ALL) {
             subscribedToAll = false;
             subscriptions.values().forEach(Subscription::markRemoved);
@@ -152,6 +159,13 @@ public final class FeedClient implements AutoCloseable {
         if (connection != null) {
             connection.append(new UnsubscribeBookEncoder()).symbol(symbol);
         }
+    }
+
+    /** Passes all listed symbols to {@code callback} in alphabetical order, once. Ask again after a new listing. */
+    public void requestDirectory(Consumer<List<ListedSymbol>> callback) {
+        loop.requireLoopThread();
+        directoryDownload = directoryDownload == null ? new DirectoryDownload() : directoryDownload;
+        directoryDownload.addRequest(callback, connector.findConnection());
     }
 
     /** Returns the book of {@code symbol}, or null before its first image. */
@@ -456,6 +470,9 @@ public final class FeedClient implements AutoCloseable {
                     .depth((short) conflation.depth());
             subscriptions.values().forEach(subscription -> subscription.book.detachFromConnection());
             freshness.onActivate(connection);
+            if (directoryDownload != null) {
+                directoryDownload.restartDownload(connection);
+            }
             subscriptions.values().forEach(FeedClient.this::requestImage);
             if (subscribedToAll) {
                 sendSubscribe(Symbols.ALL, 0);
@@ -557,6 +574,11 @@ public final class FeedClient implements AutoCloseable {
                 case BookConfirmationDecoder.TEMPLATE_ID ->
                     onConfirmation(connection, frame.decode(SCRATCH.get().confirmationDecoder));
                 case SubscribeRejectedDecoder.TEMPLATE_ID -> onRejected(frame.decode(new SubscribeRejectedDecoder()));
+                case DirectoryEntryDecoder.TEMPLATE_ID -> {
+                    if (directoryDownload != null) {
+                        directoryDownload.onEntry(connection, frame.decode(new DirectoryEntryDecoder()));
+                    }
+                }
                 case DatagramOfferDecoder.TEMPLATE_ID -> getNegotiator(frame).onOffer(frame);
                 case DatagramsStartedDecoder.TEMPLATE_ID -> getNegotiator(frame).onStarted();
                 default -> throw frame.createUnexpectedTypeException();

@@ -2,6 +2,7 @@ package com.wakefield.wex.config.directory;
 
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.DirectoryEntryEncoder;
@@ -12,8 +13,6 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** The listings as vendors and members get them: in alphabetical order, and in pages of DirectoryEntry frames. */
 public final class SymbolDirectory {
-    public static final int PAGE_SIZE = 256;
-
     private static final int FRAME_LENGTH = Frame.HEADER_LENGTH + DirectoryEntryEncoder.BLOCK_LENGTH;
 
     /** Each symbol with its bytes reversed, which sorts like its text. */
@@ -49,7 +48,8 @@ public final class SymbolDirectory {
     public byte[] copyPage(long afterSymbol) {
         int result = Arrays.binarySearch(sortKeys, Long.reverseBytes(afterSymbol));
         int startIndex = result >= 0 ? result + 1 : -result - 1;
-        int endIndex = Math.max(startIndex + 1, Math.min(sortKeys.length, startIndex + PAGE_SIZE));
+        int endIndex =
+                Math.max(startIndex + 1, Math.min(sortKeys.length, startIndex + MarketRules.DIRECTORY_PAGE_SIZE));
         return Arrays.copyOfRange(frames, startIndex * FRAME_LENGTH, endIndex * FRAME_LENGTH);
     }
 }

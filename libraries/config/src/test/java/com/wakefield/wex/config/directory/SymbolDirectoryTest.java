@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.DirectoryEntryDecoder;
 import java.util.ArrayList;
@@ -15,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SymbolDirectoryTest {
     @ParameterizedTest
-    @ValueSource(ints = {1, SymbolDirectory.PAGE_SIZE, SymbolDirectory.PAGE_SIZE + 1, 1_000})
+    @ValueSource(ints = {1, MarketRules.DIRECTORY_PAGE_SIZE, MarketRules.DIRECTORY_PAGE_SIZE + 1, 1_000})
     void shouldPageThroughEverySymbolInAlphabeticalOrder(int symbolCount) {
         List<String> symbols =
                 IntStream.range(0, symbolCount).mapToObj(index -> "S" + index).toList();

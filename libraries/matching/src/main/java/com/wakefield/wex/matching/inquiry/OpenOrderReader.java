@@ -1,7 +1,10 @@
 package com.wakefield.wex.matching.inquiry;
 
 import com.wakefield.wex.matching.MarketState;
+import com.wakefield.wex.matching.Session;
 import com.wakefield.wex.matching.book.Order;
+import com.wakefield.wex.matching.book.OrderList;
+import com.wakefield.wex.matching.book.RecordPool;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.order.OpenOrderRecords;
@@ -10,6 +13,11 @@ import java.util.function.IntPredicate;
 /** Reads a matcher's open orders for operators and members, a bounded number at a time. It changes nothing. */
 public final class OpenOrderReader {
     private final MarketState state;
+
+    /**
+     * The next order of a session's list. It means the same on every replica. {@code firstOrderId} is 0 at either end.
+     */
+    public record Cursor(int listingIndex, long firstOrderId) {}
 
     public OpenOrderReader(MarketState state) {
         this.state = state;
@@ -31,6 +39,30 @@ public final class OpenOrderReader {
                 appendOrder(order, destination);
             }
         });
+    }
+
+    /**
+     * Appends up to {@code maxCount} orders of one session, by symbol. If the order at {@code start} has closed, its
+     * symbol starts again, which is cheaper than a search.
+     */
+    public Cursor listOrders(int sessionId, Cursor start, int maxCount, OpenOrderRecords destination) {
+        Session session = state.findSession(sessionId);
+        int startHandle = state.orderIndex.find(sessionId, start.firstOrderId);
+        for (int index = Math.max(0, start.listingIndex); session != null && index < state.books.size(); index++) {
+            int handle = startHandle != RecordPool.NULL
+                            && Order.getListingIndex(state.orders.getAddress(startHandle)) == index
+                    ? startHandle
+                    : session.getOldestOrder(index);
+            while (handle != RecordPool.NULL) {
+                long order = state.orders.getAddress(handle);
+                if (destination.getCount() == maxCount) {
+                    return new Cursor(index, Order.getFirstOrderId(order));
+                }
+                appendOrder(order, destination);
+                handle = OrderList.getNext(order, Order.SESSION_LINKS_OFFSET);
+            }
+        }
+        return new Cursor(0, 0);
     }
 
     private long getSymbol(long order) {

@@ -13,12 +13,15 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import org.agrona.DirectBuffer;
 
 /** The operating system's clock, sockets and threads. */
 public final class SystemPlatform implements Platform {
 
+    private static final String UNSAFE_PACKAGE = "jdk.internal.misc";
+
     private final Clock clock = new SystemClock();
-    private final NioNetwork nioNetwork = new NioNetwork(HostResolver.SYSTEM);
+    private final NioNetwork nioNetwork;
     private final Network network;
     private final SecureRandom random = new SecureRandom();
     private final List<ExecutorService> executors = new ArrayList<>();
@@ -29,6 +32,8 @@ public final class SystemPlatform implements Platform {
 
     /** Creates a platform whose network is wrapped by {@code networkDecorator}. */
     public SystemPlatform(UnaryOperator<Network> networkDecorator) {
+        requireJvmOption();
+        nioNetwork = new NioNetwork(HostResolver.SYSTEM);
         network = networkDecorator.apply(nioNetwork);
     }
 
@@ -86,6 +91,15 @@ public final class SystemPlatform implements Platform {
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Agrona would otherwise fail later, with an IllegalAccessError that names no remedy. */
+    private static void requireJvmOption() {
+        Module agrona = DirectBuffer.class.getModule();
+        if (!Object.class.getModule().isExported(UNSAFE_PACKAGE, agrona)) {
+            throw new IllegalStateException("this library needs the JVM option --add-opens java.base/" + UNSAFE_PACKAGE
+                    + "=" + (agrona.isNamed() ? agrona.getName() : "ALL-UNNAMED"));
         }
     }
 }

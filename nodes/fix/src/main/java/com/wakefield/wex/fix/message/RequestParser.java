@@ -320,6 +320,12 @@ public final class RequestParser {
             default -> throw InvalidFieldException.forValue(FIX44Tags.MassCancelRequestType, "1 or 7");
         };
         request.action(Action.MASS_CANCEL).symbol(symbol);
+        if (fields.isSet(WexTags.CANCEL_ALL_SESSIONS)) {
+            request.flags((short) OrderFlags.ALL_SESSIONS);
+            if (fields.hasField(FIX44Tags.Side)) {
+                refuseAsUnsupported(FIX44Tags.Side);
+            }
+        }
         if (fields.hasField(FIX44Tags.Side) && symbol != Symbols.ALL && !isListed.test(symbol)) {
             refuse(Reason.UNKNOWN_SYMBOL, FIX44Tags.Symbol);
         }

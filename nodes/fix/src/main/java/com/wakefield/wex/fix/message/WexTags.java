@@ -13,6 +13,7 @@ public final class WexTags {
     public static final int TICK_SIZE = 5009;
     public static final int COLLAR_BASIS_POINTS = 5010;
     public static final int LULD_TIER = 5011;
+    public static final int CANCEL_ALL_SESSIONS = 5012;
 
     /** The TradingSessionSubID of an auction's fill. Engines that validate FIX 4.4 would reject LastLiquidityInd 4. */
     public static final String AUCTION_SESSION = "AUCTION";

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.Conflation;
 import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.config.directory.SymbolDirectory;
 import com.wakefield.wex.marketdata.quota.Quota;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.transport.EventLoop;
@@ -14,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Distributes the books of one {@link BookSource} to the sessions of a node, independently of their protocol. */
 public final class Conflator {
@@ -35,6 +37,9 @@ public final class Conflator {
     private final Long2LongHashMap partitionsBySymbol = new Long2LongHashMap(Integer.MIN_VALUE);
     private long changeCount;
 
+    private List<Listing> currentListings = List.of();
+    private @Nullable SymbolDirectory symbolDirectory;
+
     /** The index of a topic is that of its symbol in {@code listings}. */
     public Conflator(EventLoop loop, List<Listing> listings, BookSource source, FeedLimits limits) {
         this.loop = loop;
@@ -49,7 +54,16 @@ public final class Conflator {
 
     /** Records the partition of each symbol. */
     public void setListings(List<Listing> listings) {
+        currentListings = listings;
+        symbolDirectory = null;
         listings.forEach(listing -> partitionsBySymbol.put(Symbols.encode(listing.symbol()), listing.partition()));
+    }
+
+    public SymbolDirectory getSymbolDirectory() {
+        if (symbolDirectory == null) {
+            symbolDirectory = new SymbolDirectory(currentListings);
+        }
+        return symbolDirectory;
     }
 
     /** Returns whether the listings assign {@code symbol} to {@code partition}. */

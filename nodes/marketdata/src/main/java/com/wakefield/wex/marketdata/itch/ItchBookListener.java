@@ -29,7 +29,7 @@ class ItchBookListener implements BookListener {
 
     @Override
     public void onHiddenOrderExecuted(int listingIndex, int price, int quantity, long matchId) {
-        encoder.writeHiddenTrade(listingIndex, price, quantity, matchId);
+        encoder.writeTrade(listingIndex, price, quantity, matchId);
     }
 
     @Override

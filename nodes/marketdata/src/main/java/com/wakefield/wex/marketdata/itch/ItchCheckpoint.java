@@ -9,10 +9,11 @@ import java.io.IOException;
 
 /** The state of an {@link ItchFeed} between two journal entries, from which a restarted publisher can continue. */
 public final class ItchCheckpoint {
-    public static final ItchCheckpoint START =
-            new ItchCheckpoint(ItchLog.Position.START, DayState.START, "", "", new SessionNames());
+    public static final ItchCheckpoint START = new ItchCheckpoint(
+            ItchLog.Position.START, ItchLog.Position.START, DayState.START, "", "", new SessionNames());
 
     private final ItchLog.Position position;
+    private final ItchLog.Position tradesPosition;
     private final DayState dayState;
     private final String tradingStates;
     private final String roundLots;
@@ -20,12 +21,14 @@ public final class ItchCheckpoint {
 
     ItchCheckpoint(
             ItchLog.Position position,
+            ItchLog.Position tradesPosition,
             DayState dayState,
             String tradingStates,
             String roundLots,
             SessionNames sessionNames) {
         this.sessionNames = sessionNames.createCopy();
         this.position = position;
+        this.tradesPosition = tradesPosition;
         this.dayState = dayState;
         this.tradingStates = tradingStates;
         this.roundLots = roundLots;
@@ -33,12 +36,14 @@ public final class ItchCheckpoint {
 
     public static ItchCheckpoint read(DataInput input) throws IOException {
         ItchLog.Position position = ItchLog.Position.read(input);
+        ItchLog.Position tradesPosition = ItchLog.Position.read(input);
         DayState dayState = new DayState(
                 DayState.Phase.valueOf(input.readUTF()),
                 input.readByte(),
                 new UtcOffsets(input.readInt(), input.readLong(), input.readInt()));
         return new ItchCheckpoint(
                 position,
+                tradesPosition,
                 dayState,
                 input.readUTF(),
                 dayState.hasRoundLots() ? input.readUTF() : "",
@@ -47,6 +52,7 @@ public final class ItchCheckpoint {
 
     public void write(DataOutput output) throws IOException {
         position.write(output);
+        tradesPosition.write(output);
         output.writeUTF(dayState.phase().name());
         output.writeByte(dayState.version());
         output.writeInt(dayState.utcOffsets().offsetSeconds());
@@ -61,11 +67,16 @@ public final class ItchCheckpoint {
 
     /** Throws an UncheckedIOException unless the log on {@code disk} is of that day and partition, and reaches here. */
     public void requireLog(Disk disk, ClusterDay day, int partition) {
-        ItchLog.requirePosition(disk, new ItchBlocks(day, partition), position);
+        ItchLog.requirePosition(disk, ItchFile.Names.ORDERS, new ItchBlocks(day, partition), position);
+        ItchLog.requirePosition(disk, ItchFile.Names.TRADES, new ItchBlocks(day, partition), tradesPosition);
     }
 
     ItchLog.Position getPosition() {
         return position;
+    }
+
+    ItchLog.Position getTradesPosition() {
+        return tradesPosition;
     }
 
     DayState getDayState() {

@@ -68,6 +68,10 @@ final class ItchEncoder {
         this.timeOfDayNs = timeOfDayNs;
     }
 
+    long getTimeOfDayNs() {
+        return timeOfDayNs;
+    }
+
     /** Writes a message for each character of {@code eventCodes}. */
     void writeSystemEvents(String eventCodes) {
         for (byte eventCode : eventCodes.getBytes(US_ASCII)) {
@@ -138,7 +142,7 @@ final class ItchEncoder {
     }
 
     /** As on Nasdaq's feed, the order reference is 0 and the side is always buy. */
-    void writeHiddenTrade(int listingIndex, int price, int quantity, long matchId) {
+    void writeTrade(int listingIndex, int price, int quantity, long matchId) {
         ByteBuffer message = startMessage('P', TRADE_LENGTH, getLocate(listingIndex))
                 .putLong(0)
                 .put((byte) 'B')

@@ -6,9 +6,11 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
 import com.wakefield.wex.matching.MatchingEngine;
+import com.wakefield.wex.matching.OrderBook;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.auction.AuctionType;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Disk;
@@ -30,6 +32,7 @@ public final class ItchFeed implements AutoCloseable {
     private final ItchBlocks format;
     private final ItchLog log;
     private final ItchEncoder encoder;
+    private final TradeChannel trades;
     private final DayAnnouncer announcer;
     private final GlimpseSnapshots snapshots;
     private final SoupServer itchServer;
@@ -78,6 +81,20 @@ public final class ItchFeed implements AutoCloseable {
                 new SoupServer(loop, cluster, node, Service.ITCH, MAX_ITCH_READERS, session, this::tryOpenLog);
         this.glimpseServer = new SoupServer(
                 loop, cluster, node, Service.GLIMPSE, MAX_GLIMPSE_READERS, session, sequence -> tryOpenSnapshot());
+        this.trades = new TradeChannel(
+                new ItchLog(
+                        loop,
+                        disk,
+                        ItchFile.Names.TRADES,
+                        node.name() + "-trades",
+                        format,
+                        start.getTradesPosition(),
+                        TradeChannel.ignoreBacklog(listener)),
+                engine.getBooks(),
+                encoder,
+                session::getName,
+                () -> current);
+        itchServer.addOtherSession(trades::findCursorFactory);
         loop.addAgent(itchServer);
         loop.addAgent(glimpseServer);
         engine.setBookListener(new BookChanges());
@@ -93,14 +110,14 @@ public final class ItchFeed implements AutoCloseable {
         directories.stream()
                 .flatMap(directory -> EndedSession.readFile(directory).stream())
                 .filter(session -> session.precedes(format))
-                .forEach(session -> itchServer.addEndedSession(name -> name.equals(session.name())
+                .forEach(session -> itchServer.addOtherSession(name -> name.equals(session.name())
                         ? sequence -> session.tryOpenCursor(log.getReadWorker(), sequence)
                         : null));
     }
 
     /** Only the end of its journal tells the name of {@code session}, so a login with any name of its day waits. */
     public void serveUnfinishedSession(UnfinishedSession session, Runnable onLogin) {
-        itchServer.addEndedSession(name ->
+        itchServer.addOtherSession(name ->
                 !SessionNames.hasDate(name, session.getDay().tradingDay())
                         ? null
                         : sequence -> {
@@ -117,6 +134,7 @@ public final class ItchFeed implements AutoCloseable {
         if (sessionNames.onEntry(entry, log.getNextSequence(), format, engine.getRecoveryNumber())) {
             itchServer.onSessionRenamed();
             glimpseServer.onSessionRenamed();
+            trades.disconnectReaders();
         }
         announcer.setTimestamp(entry.getTimestampNs());
         engine.onEntry(entry, controlInputListener);
@@ -132,6 +150,7 @@ public final class ItchFeed implements AutoCloseable {
     public void disconnectReaders() {
         if (!announcer.getState().hasEnded()) {
             itchServer.disconnectAll("this publisher is not current");
+            trades.disconnectReaders();
         }
     }
 
@@ -169,6 +188,7 @@ public final class ItchFeed implements AutoCloseable {
     public ItchCheckpoint createCheckpoint() {
         return new ItchCheckpoint(
                 log.flush(),
+                trades.getLog().flush(),
                 announcer.getState(),
                 announcer.getTradingStates(),
                 announcer.getRoundLots(),
@@ -177,12 +197,13 @@ public final class ItchFeed implements AutoCloseable {
 
     /** Makes the messages of the earlier checkpoints durable, and then runs {@code onComplete}. */
     public void sync(Runnable onComplete) {
-        log.sync(onComplete);
+        trades.getLog().sync(() -> log.sync(onComplete));
     }
 
     @Override
     public void close() {
         log.close();
+        trades.close();
     }
 
     private void onControlInput(long timestampNs, Frame input) {
@@ -194,6 +215,7 @@ public final class ItchFeed implements AutoCloseable {
         if (announcer.getState().hasEnded() && !hasEnded) {
             hasEnded = true;
             log.endSession();
+            trades.getLog().endSession();
             ItchLog.Position end = log.flush();
             log.sync(() -> log.getReadWorker()
                     .execute(
@@ -245,6 +267,7 @@ public final class ItchFeed implements AutoCloseable {
         @Override
         public void onOrderExecuted(int listingIndex, long exchangeOrderId, int price, int quantity, long matchId) {
             super.onOrderExecuted(listingIndex, exchangeOrderId, price, quantity, matchId);
+            trades.startMessage().writeTrade(listingIndex, price, quantity, matchId);
             snapshots.recordRemoval(exchangeOrderId, quantity);
         }
 
@@ -253,6 +276,24 @@ public final class ItchFeed implements AutoCloseable {
                 int listingIndex, long exchangeOrderId, int price, int quantity, long matchId) {
             super.onOrderExecutedInAuction(listingIndex, exchangeOrderId, price, quantity, matchId);
             snapshots.recordRemoval(exchangeOrderId, quantity);
+        }
+
+        @Override
+        public void onHiddenOrderExecuted(int listingIndex, int price, int quantity, long matchId) {
+            super.onHiddenOrderExecuted(listingIndex, price, quantity, matchId);
+            trades.startMessage().writeTrade(listingIndex, price, quantity, matchId);
+        }
+
+        @Override
+        public void onAuction(OrderBook book, AuctionType type, int price, long quantity, long lastMatchId) {
+            super.onAuction(book, type, price, quantity, lastMatchId);
+            trades.startMessage().writeCrossTrade(book.getListingIndex(), type, price, quantity, lastMatchId);
+        }
+
+        @Override
+        public void onTradeBroken(OrderBook book, long matchId) {
+            super.onTradeBroken(book, matchId);
+            trades.startMessage().writeBrokenTrade(book.getListingIndex(), matchId);
         }
 
         @Override

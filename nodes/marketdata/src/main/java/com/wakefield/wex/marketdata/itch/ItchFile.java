@@ -27,6 +27,12 @@ final class ItchFile implements AutoCloseable {
     static final String NAME = "itch.log";
     static final String INDEX_NAME = "itch.index";
 
+    /** The two files of one session. */
+    record Names(String frames, String index) {
+        static final Names ORDERS = new Names(NAME, INDEX_NAME);
+        static final Names TRADES = new Names("trades.log", "trades.index");
+    }
+
     /** The fastest level that is no worse than level 1. See journal/day-length.md. */
     private static final int ZSTD_LEVEL = -1;
 
@@ -35,6 +41,7 @@ final class ItchFile implements AutoCloseable {
 
     private static final int MAX_FRAME_LENGTH = (int) Zstd.compressBound(BLOCK_LENGTH);
 
+    private final String name;
     private final DiskFile frames;
     private final @Nullable DiskFile index;
 
@@ -47,16 +54,23 @@ final class ItchFile implements AutoCloseable {
     private final byte[] appendedFrame = new byte[MAX_FRAME_LENGTH];
     private long indexedBlockCount;
 
-    private ItchFile(DiskFile frames, @Nullable DiskFile index) {
+    private ItchFile(String name, DiskFile frames, @Nullable DiskFile index) {
+        this.name = name;
         this.frames = frames;
         this.index = index;
     }
 
     /** Opens the synced blocks. */
     static ItchFile openReadOnly(Disk disk) {
+        return openReadOnly(disk, Names.ORDERS);
+    }
+
+    static ItchFile openReadOnly(Disk disk, Names names) {
         ItchFile file = new ItchFile(
-                disk.openReadOnly(NAME).orElseThrow(() -> new UncheckedIOException(new NoSuchFileException(NAME))),
-                disk.openReadOnly(INDEX_NAME).orElse(null));
+                names.frames,
+                disk.openReadOnly(names.frames)
+                        .orElseThrow(() -> new UncheckedIOException(new NoSuchFileException(names.frames))),
+                disk.openReadOnly(names.index).orElse(null));
         if (file.index != null) {
             file.loadIndex(file.index);
         }
@@ -68,9 +82,13 @@ final class ItchFile implements AutoCloseable {
      * {@code pacedDisk}, a view of {@code disk}.
      */
     static ItchFile openForAppend(Disk disk, Disk pacedDisk, long blockCount) {
-        try (DiskFile unpacedFrames = disk.open(NAME);
-                DiskFile unpacedIndex = disk.open(INDEX_NAME)) {
-            ItchFile file = new ItchFile(pacedDisk.open(NAME), pacedDisk.open(INDEX_NAME));
+        return openForAppend(disk, pacedDisk, Names.ORDERS, blockCount);
+    }
+
+    static ItchFile openForAppend(Disk disk, Disk pacedDisk, Names names, long blockCount) {
+        try (DiskFile unpacedFrames = disk.open(names.frames);
+                DiskFile unpacedIndex = disk.open(names.index)) {
+            ItchFile file = new ItchFile(names.frames, pacedDisk.open(names.frames), pacedDisk.open(names.index));
             unpacedIndex.truncate(blockCount * Long.BYTES);
             file.loadIndex(unpacedIndex);
             unpacedFrames.truncate(file.getStartOffset(blockCount));
@@ -124,6 +142,10 @@ final class ItchFile implements AutoCloseable {
         } catch (ZstdException e) {
             return count;
         }
+    }
+
+    String getName() {
+        return name;
     }
 
     static byte[] allocateBuffer(int blockCount) {

@@ -83,8 +83,8 @@ final class ItchFileReader {
         return block;
     }
 
-    static UncheckedIOException createException(long blockIndex, String problem) {
-        String message = "block " + blockIndex + " of " + ItchFile.NAME + " " + problem;
+    UncheckedIOException createException(long blockIndex, String problem) {
+        String message = "block " + blockIndex + " of " + file.getName() + " " + problem;
         return new UncheckedIOException(message, new IOException(message));
     }
 }

@@ -72,7 +72,19 @@ final class ItchLog implements PacketSink, AutoCloseable {
             ItchBlocks format,
             Position start,
             ItchFeed.StorageListener listener) {
-        this.file = ItchFile.openForAppend(disk, loop.getIoScheduler().createPacedDisk(disk), start.blockCount());
+        this(loop, disk, ItchFile.Names.ORDERS, nodeName, format, start, listener);
+    }
+
+    ItchLog(
+            EventLoop loop,
+            Disk disk,
+            ItchFile.Names names,
+            String nodeName,
+            ItchBlocks format,
+            Position start,
+            ItchFeed.StorageListener listener) {
+        this.file =
+                ItchFile.openForAppend(disk, loop.getIoScheduler().createPacedDisk(disk), names, start.blockCount());
         this.loop = loop;
         this.format = format;
         this.writeWorker = loop.createWorker(nodeName + "-itch-write");
@@ -89,12 +101,13 @@ final class ItchLog implements PacketSink, AutoCloseable {
     /**
      * Checks that the file has a valid block that ends at {@code position}, and throws an UncheckedIOException if not.
      */
-    static void requirePosition(Disk disk, ItchBlocks format, Position position) {
+    static void requirePosition(Disk disk, ItchFile.Names names, ItchBlocks format, Position position) {
         if (position.blockCount() > 0) {
-            try (ItchFile file = ItchFile.openReadOnly(disk)) {
-                ByteBuffer block = new ItchFileReader(file, format).readBlock(position.blockCount() - 1);
+            try (ItchFile file = ItchFile.openReadOnly(disk, names)) {
+                ItchFileReader reader = new ItchFileReader(file, format);
+                ByteBuffer block = reader.readBlock(position.blockCount() - 1);
                 if (ItchBlocks.getChecksum(block) != position.checksum()) {
-                    throw ItchFileReader.createException(
+                    throw reader.createException(
                             position.blockCount() - 1, "has other messages than at the checkpoint");
                 }
             }

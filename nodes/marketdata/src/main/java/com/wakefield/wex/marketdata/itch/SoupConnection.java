@@ -236,7 +236,7 @@ final class SoupConnection implements ByteConnection.Handler {
         cursor = requireNonNull(cursorFactory).tryOpenCursor(requestedSequence);
         if (cursor != null) {
             sequenceTimer.cancel();
-            sessionName = server.isInCurrentSession(this) ? current.getName() : sessionName;
+            sessionName = server.isInCurrentSession(this) ? current.getName() : cursorFactory.resolveName(sessionName);
             appendPacket(
                     SoupPackets.LOGIN_ACCEPTED, sessionName + SoupPackets.formatSequence(cursor.getFirstSequence()));
             setDeadline(IDLE_TIMEOUT_NS);

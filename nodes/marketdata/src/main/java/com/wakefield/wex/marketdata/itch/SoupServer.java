@@ -36,7 +36,7 @@ final class SoupServer implements Agent {
     private final CurrentSession currentSession;
     private final Quota readerQuota;
     private final CursorFactory cursorFactory;
-    private final List<Function<String, @Nullable CursorFactory>> endedSessionFinders = new ArrayList<>();
+    private final List<Function<String, @Nullable CursorFactory>> otherSessionFinders = new ArrayList<>();
     private final Map<String, ItchReaderState> closedReadersByUsername = new HashMap<>();
     private final Network.Listener listener;
     /** In the order of their next turn. */
@@ -53,6 +53,11 @@ final class SoupServer implements Agent {
         /** Returns null if {@code requestedSequence} cannot be served yet. */
         @Nullable
         PacketCursor tryOpenCursor(long requestedSequence);
+
+        /** Returns the name for Login Accepted. */
+        default String resolveName(String requestedName) {
+            return requestedName;
+        }
     }
 
     /** The session of this trading day. */
@@ -120,13 +125,13 @@ final class SoupServer implements Agent {
     }
 
     /** {@code finder} returns null for the name of any other session. */
-    void addEndedSession(Function<String, @Nullable CursorFactory> finder) {
-        endedSessionFinders.add(finder);
+    void addOtherSession(Function<String, @Nullable CursorFactory> finder) {
+        otherSessionFinders.add(finder);
     }
 
     /** A name that is not of an ended session may be of a history that this publisher has yet to reach. */
     CursorFactory findCursorFactory(String sessionName) {
-        return endedSessionFinders.stream()
+        return otherSessionFinders.stream()
                 .filter(finder -> !sessionName.equals(currentSession.getName()))
                 .<CursorFactory>flatMap(finder -> Stream.ofNullable(finder.apply(sessionName)))
                 .findFirst()

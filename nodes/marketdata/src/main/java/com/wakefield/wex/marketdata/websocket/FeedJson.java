@@ -6,16 +6,19 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.BookSide;
+import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.auction.AuctionType;
 import com.wakefield.wex.protocol.auction.HaltReason;
 import com.wakefield.wex.protocol.auction.Imbalance;
+import com.wakefield.wex.protocol.codec.DirectoryEntryDecoder;
 import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Locale;
+import org.agrona.DirectBuffer;
 
 /** Encodes the server's JSON messages. Prices and nanosecond times are strings, which JavaScript does not round. */
 public final class FeedJson {
@@ -62,6 +65,29 @@ public final class FeedJson {
         return encodeMessage("rejected", json -> {
             json.writeStringField("symbol", Symbols.decode(symbol));
             json.writeStringField("reason", reason.name().toLowerCase(Locale.ROOT));
+        });
+    }
+
+    /** {@code page} has at least one DirectoryEntry frame. */
+    static byte[] encodeDirectory(DirectBuffer page) {
+        return encodeMessage("directory", json -> {
+            Frame frame = new Frame();
+            DirectoryEntryDecoder entry = new DirectoryEntryDecoder();
+            json.writeArrayFieldStart("symbols");
+            for (int offset = 0; offset < page.capacity(); offset += frame.getLength()) {
+                if (frame.wrap(page, offset).decode(entry).symbol() != 0) {
+                    json.writeStartObject();
+                    json.writeStringField("symbol", Symbols.decode(entry.symbol()));
+                    json.writeStringField("reference_price", Prices.format(entry.referencePrice()));
+                    json.writeStringField("tick_size", Prices.format(entry.tickSize()));
+                    json.writeNumberField("collar_basis_points", entry.collarBasisPoints());
+                    json.writeNumberField("luld_tier", entry.luldTier());
+                    json.writeNumberField("partition", entry.partition());
+                    json.writeEndObject();
+                }
+            }
+            json.writeEndArray();
+            json.writeNumberField("remaining_count", entry.remainingCount());
         });
     }
 

@@ -58,6 +58,11 @@ final class FeedRequest {
         return requireText(root.get(name), name);
     }
 
+    /** Returns the wire form of a symbol, or 0 if the field is absent. */
+    long getOptionalSymbol(String name) {
+        return root.containsKey(name) ? Symbols.encode(getText(name)) : 0;
+    }
+
     Conflation getConflation() {
         return new Conflation((int) getInteger(root, "depth", Book.TOP_DEPTH, Book.MAX_DEPTH), (int)
                 getInteger(root, "interval_ms", DEFAULT_INTERVAL_MS, Conflation.MAX_INTERVAL_MS));

@@ -19,6 +19,7 @@ import com.wakefield.wex.marketdata.conflation.FeedQuotas;
 import com.wakefield.wex.marketdata.conflation.SubscriberSession;
 import com.wakefield.wex.marketdata.conflation.SubscriptionRequests;
 import com.wakefield.wex.marketdata.conflation.UpdateSink;
+import com.wakefield.wex.marketdata.directory.DirectoryAccess;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
 import com.wakefield.wex.transport.ClientDrain;
@@ -152,6 +153,7 @@ public final class WebSocketFeedServer {
         private long lastPingPosition;
         private @Nullable SubscriberSession session;
         private FeedQuotas.@Nullable Reservation reservation;
+        private @Nullable DirectoryAccess directory;
         private @Nullable Account account;
         private long deadlineNs;
         private boolean sentSinceCheck;
@@ -180,6 +182,9 @@ public final class WebSocketFeedServer {
             } else if (session != null && type.equals("unsubscribe")) {
                 request.checkFieldNames("symbols");
                 request.getSymbols().forEach(session.getRequests()::unsubscribe);
+            } else if (session != null && type.equals("directory")) {
+                request.checkFieldNames("after");
+                sendDirectoryPage(request.getOptionalSymbol("after"));
             } else if (session != null && type.equals("probe")) {
                 request.checkFieldNames("time_ms");
                 session.onProbe(request.getProbeTimeNs());
@@ -187,7 +192,7 @@ public final class WebSocketFeedServer {
                 hasProbed = hasProbed || session.trySendConfirmation();
             } else {
                 connection.disconnect(
-                        "type must be " + (session == null ? "login" : "subscribe, unsubscribe or probe"));
+                        "type must be " + (session == null ? "login" : "subscribe, unsubscribe, directory or probe"));
             }
         }
 
@@ -270,6 +275,16 @@ public final class WebSocketFeedServer {
                     minSequences.forEach(requests::subscribe);
                 }
                 requests.subscribe(symbol, minSequences.getOrDefault(symbol, 0L));
+            }
+        }
+
+        private void sendDirectoryPage(long afterSymbol) {
+            directory = directory == null ? new DirectoryAccess(conflator) : directory;
+            DirectBuffer page = directory.tryReadPage(afterSymbol, loop.getNowNs());
+            if (page == null) {
+                connection.disconnectForRetry(DirectoryAccess.LIMIT_TEXT);
+            } else {
+                connection.sendText(FeedJson.encodeDirectory(page));
             }
         }
 

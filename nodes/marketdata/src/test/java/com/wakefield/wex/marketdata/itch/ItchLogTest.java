@@ -125,14 +125,14 @@ class ItchLogTest implements ItchFeed.StorageListener {
         ItchLog.Position position = log.flush();
         log.sync(() -> {});
         simulation.runFor(Duration.ofMillis(10));
-        ItchLog.requirePosition(disk, FORMAT, position);
+        ItchLog.requirePosition(disk, ItchFile.Names.ORDERS, FORMAT, position);
 
         assertThat(List.of(
                         new ItchBlocks(new ClusterDay(8, 1, 20270108), 0),
                         new ItchBlocks(new ClusterDay(7, 2, 20270108), 0),
                         new ItchBlocks(FORMAT.day(), 1)))
                 .allSatisfy(format -> assertThatExceptionOfType(UncheckedIOException.class)
-                        .isThrownBy(() -> ItchLog.requirePosition(disk, format, position)));
+                        .isThrownBy(() -> ItchLog.requirePosition(disk, ItchFile.Names.ORDERS, format, position)));
     }
 
     @Override

@@ -54,6 +54,14 @@ final class MassCancelSchedule {
         }
     }
 
+    /** After that, each selected session that has several unfinished ones runs a step of its oldest. */
+    void startForMember(Predicate<ReferenceSession> filter, @Nullable ReferenceBook book) {
+        startUnrequested(filter, book, Reason.MEMBER_CANCEL);
+        for (int id : reporter.findSessions(filter.and(session -> session.unfinishedMassCancels.size() > 1))) {
+            runOldest(reporter.getSession(id), getRank(reporter.getSession(id)));
+        }
+    }
+
     void runNextStep() {
         if (!isEmpty()) {
             runOldest(

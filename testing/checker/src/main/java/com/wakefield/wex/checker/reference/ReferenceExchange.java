@@ -109,6 +109,7 @@ public final class ReferenceExchange implements InputHandler {
             refuseRequest(input, ReportType.BUSY, Reason.NONE);
         } else if (Requests.isForAllPartitions(request)) {
             market.massCancels.startRequested(new MassCancel(input, market.books, reporter));
+            cancelOtherSessions(input, null);
         } else if (book == null) {
             refuseRequest(input, ReportType.REJECTED, Reason.UNKNOWN_SYMBOL);
         } else if (book.isInAuction() && request.action() == Action.CANCEL) {
@@ -175,6 +176,15 @@ public final class ReferenceExchange implements InputHandler {
         return (long) MarketRules.PARTITION_SWEEPS_PER_PERIOD * reporter.rules.maxSweepOrders();
     }
 
+    private void cancelOtherSessions(OrderInputDecoder input, @Nullable ReferenceBook book) {
+        ReferenceSession requester = reporter.getSession(input.session());
+        SessionRules rules = requester.rules;
+        if (OrderFlags.coversAllSessions(input.request().flags()) && reporter.rules.version() >= 4 && rules != null) {
+            market.massCancels.startForMember(
+                    session -> session != requester && session.belongsTo(rules.memberId()), book);
+        }
+    }
+
     private void executeRequest(OrderInputDecoder input, ReferenceBook book) {
         RequestDecoder request = input.request();
         int session = input.session();
@@ -192,6 +202,7 @@ public final class ReferenceExchange implements InputHandler {
             }
         } else if (request.action() == Action.MASS_CANCEL) {
             market.massCancels.startRequested(new MassCancel(input, List.of(book), reporter));
+            cancelOtherSessions(input, book);
         } else if (!book.isOpen(session, request.firstOrderId())) {
             executeByLatestId(input, book);
         } else if (request.action() == Action.CANCEL) {

@@ -1,19 +1,19 @@
-package com.wakefield.wex.gateway;
+package com.wakefield.wex.transport.timing;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /** A token bucket, stored as the time at which it is full again. */
-final class TokenBucket {
+public final class TokenBucket {
     private final long refillIntervalNs;
     private final long capacityNs;
     private long fullNs = Long.MIN_VALUE;
 
-    TokenBucket(int tokensPerSecond, int capacity) {
+    public TokenBucket(int tokensPerSecond, int capacity) {
         refillIntervalNs = SECONDS.toNanos(1) / tokensPerSecond;
         capacityNs = capacity * refillIntervalNs;
     }
 
-    boolean tryTakeToken(long nowNs) {
+    public boolean tryTakeToken(long nowNs) {
         long newFullNs = Math.max(nowNs, fullNs) + refillIntervalNs;
         if (newFullNs - nowNs > capacityNs) {
             return false;

@@ -1,0 +1,271 @@
+package com.wakefield.wex.client.itch;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.paritytrading.nassau.soupbintcp.SoupBinTCP;
+import com.paritytrading.nassau.soupbintcp.SoupBinTCPClient;
+import com.paritytrading.nassau.soupbintcp.SoupBinTCPClientStatusListener;
+import com.wakefield.wex.transport.Endpoint;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
+import java.nio.channels.UnresolvedAddressException;
+import java.util.List;
+import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one partition's ITCH feed without gaps or repeats: first a GLIMPSE snapshot if there are servers for it, and
+ * then the live messages, from whichever publisher serves them. It needs no event loop. One thread calls {@link #poll},
+ * at least every ten seconds, or the publisher disconnects it.
+ */
+public final class ItchClient implements AutoCloseable {
+    private static final String TRADES_ALIAS = "TRADES";
+    private static final byte END_OF_SNAPSHOT = 'G';
+
+    /** A publisher sends a heartbeat each second, and answers a login within two. */
+    private static final long SILENCE_TIMEOUT_NS = SECONDS.toNanos(3);
+
+    private static final long RETRY_DELAY_NS = MILLISECONDS.toNanos(100);
+    private static final long MAX_WAIT_MS = 100;
+
+    private final ItchOptions options;
+    private final ItchListener listener;
+    private final Selector selector;
+    private @Nullable Attempt attempt;
+    private String session;
+    private long nextSequence;
+    private long nextAttemptNs = System.nanoTime();
+    private int serverIndex;
+
+    /** Since the last accepted login. */
+    private int failureCount;
+
+    private boolean isSessionRefused;
+    private boolean hasPartialSnapshot;
+
+    public ItchClient(ItchOptions options, ItchListener listener) throws IOException {
+        this.options = options;
+        this.listener = listener;
+        this.session = options.session();
+        this.nextSequence = options.nextSequence();
+        this.selector = Selector.open();
+    }
+
+    /** Returns the name of the session, or an empty string until there is a position to resume from. */
+    public String getSession() {
+        return session;
+    }
+
+    public long getNextSequence() {
+        return nextSequence;
+    }
+
+    public boolean isClosed() {
+        return !selector.isOpen();
+    }
+
+    /**
+     * Connects if necessary, and passes on the messages of one read. After any exception, close the client.
+     *
+     * @param timeoutMs how long to wait for input at most; 0 returns at once
+     * @throws IllegalStateException if a publisher refuses the credentials, or the client is closed
+     */
+    public void poll(long timeoutMs) throws IOException {
+        if (isClosed()) {
+            throw new IllegalStateException("the ITCH client is closed");
+        }
+        if (attempt == null && System.nanoTime() - nextAttemptNs >= 0) {
+            // Once every publisher has been tried, a login without a name shows whether the session has been replaced.
+            attempt = new Attempt(session.isEmpty()
+                    || (isSessionRefused && failureCount >= options.servers().size()));
+        }
+        if (attempt == null || attempt.channel.isRegistered()) {
+            if (timeoutMs > 0) {
+                selector.select(Math.min(timeoutMs, MAX_WAIT_MS));
+            } else {
+                selector.selectNow();
+            }
+            selector.selectedKeys().clear();
+        }
+        Attempt current = attempt;
+        if (current != null) {
+            try {
+                current.transferData();
+            } catch (IOException | UnresolvedAddressException e) {
+                current.fail(e.toString());
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        if (attempt != null) {
+            attempt.disconnect();
+        }
+        CloseHelper.quietClose(selector);
+    }
+
+    /** One connection. After it has ended, it ignores what Nassau still has in its buffer. */
+    private final class Attempt implements SoupBinTCPClientStatusListener {
+        private final boolean startsAnew;
+        private final boolean isSnapshot;
+        private final Endpoint server;
+        private final SocketChannel channel = SocketChannel.open();
+        private @Nullable SoupBinTCPClient client;
+        private long lastInputNs = System.nanoTime();
+        private String snapshotSession = "";
+        private boolean isAccepted;
+        private boolean isInListener;
+
+        Attempt(boolean startsAnew) throws IOException {
+            this.startsAnew = startsAnew;
+            this.isSnapshot = startsAnew && !options.snapshotServers().isEmpty();
+            List<Endpoint> servers = isSnapshot ? options.snapshotServers() : options.servers();
+            this.server = servers.get(Math.floorMod(serverIndex, servers.size()));
+        }
+
+        void transferData() throws IOException {
+            if (!channel.isRegistered()) {
+                channel.configureBlocking(false).register(selector, SelectionKey.OP_CONNECT);
+                channel.connect(new InetSocketAddress(server.host(), server.port()));
+            }
+            if (client == null && channel.finishConnect()) {
+                channel.register(selector, SelectionKey.OP_READ);
+                client = new SoupBinTCPClient(channel, this::onMessage, this);
+                client.login(createLogin());
+            }
+            int length = client == null ? 0 : receivePackets(client);
+            if (length > 0) {
+                lastInputNs = System.nanoTime();
+            }
+            if (length < 0 || System.nanoTime() - lastInputNs > SILENCE_TIMEOUT_NS) {
+                fail(length < 0 ? "the publisher has closed the connection" : "the publisher is silent");
+            } else if (client != null && attempt == this) {
+                client.keepAlive();
+            }
+        }
+
+        @Override
+        public void loginAccepted(SoupBinTCPClient source, SoupBinTCP.LoginAccepted accepted) throws IOException {
+            if (attempt != this || isAccepted) {
+                throw new IOException("unexpected Login Accepted");
+            }
+            String name = accepted.getSession().strip();
+            isAccepted = true;
+            failureCount = 0;
+            isSessionRefused = false;
+            if (startsAnew && name.equals(session)) {
+                disconnect();
+                return;
+            }
+            if (!isSnapshot && accepted.getSequenceNumber() != (startsAnew ? 1 : nextSequence)) {
+                throw new IOException(
+                        "Login Accepted has the unexpected sequence number " + accepted.getSequenceNumber());
+            }
+            boolean voidsMessages = startsAnew && (hasPartialSnapshot || !session.isEmpty());
+            hasPartialSnapshot = isSnapshot;
+            snapshotSession = name;
+            session = isSnapshot ? "" : name;
+            nextSequence = startsAnew ? 1 : nextSequence;
+            if (voidsMessages) {
+                listener.onReset();
+            }
+        }
+
+        @Override
+        public void loginRejected(SoupBinTCPClient source, SoupBinTCP.LoginRejected rejected) {
+            if (rejected.getRejectReasonCode() == SoupBinTCP.LOGIN_REJECT_CODE_NOT_AUTHORIZED) {
+                throw new IllegalStateException(server + " has refused the password of "
+                        + options.credentials().username());
+            }
+            isSessionRefused = !startsAnew;
+            fail("the session is not available");
+        }
+
+        /** The silence timeout is shorter, and does not count the time for which the caller has not polled. */
+        @Override
+        public void heartbeatTimeout(SoupBinTCPClient source) {}
+
+        @Override
+        public void endOfSession(SoupBinTCPClient source) {
+            if (attempt == this && !isSnapshot) {
+                close();
+                listener.onEndOfSession();
+            }
+        }
+
+        void fail(String cause) {
+            if (attempt == this) {
+                disconnect();
+                serverIndex++;
+                nextAttemptNs =
+                        System.nanoTime() + (++failureCount < options.servers().size() ? 0 : RETRY_DELAY_NS);
+                listener.onConnectionError(server, cause);
+            }
+        }
+
+        void disconnect() {
+            attempt = null;
+            CloseHelper.quietClose(channel);
+        }
+
+        /** Nassau reports some malformed packets with unchecked exceptions. The listener's own go to the caller. */
+        private int receivePackets(SoupBinTCPClient source) throws IOException {
+            try {
+                return source.receive();
+            } catch (BufferUnderflowException | IllegalArgumentException e) {
+                if (isInListener) {
+                    throw e;
+                }
+                throw new IOException("malformed SoupBinTCP packet", e);
+            }
+        }
+
+        private void passMessage(long sequence, ByteBuffer message) {
+            isInListener = true;
+            listener.onMessage(sequence, message);
+            isInListener = false;
+        }
+
+        private SoupBinTCP.LoginRequest createLogin() {
+            SoupBinTCP.LoginRequest login = new SoupBinTCP.LoginRequest();
+            login.setUsername(options.credentials().username());
+            login.setPassword(options.credentials().password());
+            String firstName = options.tradesOnly() ? TRADES_ALIAS : "";
+            login.setRequestedSession(startsAnew ? firstName : session);
+            login.setRequestedSequenceNumber(startsAnew ? 1 : nextSequence);
+            return login;
+        }
+
+        private void onMessage(ByteBuffer message) throws IOException {
+            if (attempt != this) {
+                return;
+            }
+            if (!isAccepted) {
+                throw new IOException("a message precedes Login Accepted");
+            }
+            if (!isSnapshot) {
+                passMessage(nextSequence++, message);
+            } else if (!message.hasRemaining() || message.get(message.position()) != END_OF_SNAPSHOT) {
+                passMessage(0, message);
+            } else {
+                String sequence =
+                        US_ASCII.decode(message).toString().substring(1).strip();
+                if (!sequence.matches("[1-9]\\d{0,17}")) {
+                    throw new IOException("End of Snapshot has no valid sequence number");
+                }
+                session = snapshotSession;
+                nextSequence = Long.parseLong(sequence);
+                hasPartialSnapshot = false;
+                disconnect();
+            }
+        }
+    }
+}
