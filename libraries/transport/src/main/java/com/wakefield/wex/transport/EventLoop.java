@@ -38,6 +38,9 @@ public final class EventLoop implements AutoCloseable {
     /** After a pause, the heartbeats of thousands of connections stay due together. Orders must not wait for all. */
     private static final int MAX_TIMERS_PER_ITERATION = 32;
 
+    /** Writing to every session takes milliseconds, which would count against the queue limit of unread orders. */
+    private static final long MAX_WRITE_DURATION_NS = MICROSECONDS.toNanos(150);
+
     private static final long POLLING = Long.MAX_VALUE;
 
     private final Platform platform;
@@ -102,7 +105,7 @@ public final class EventLoop implements AutoCloseable {
 
     /**
      * While {@code mayReceiveOrders} holds, makes an idle loop wake so often that {@link #getEarliestArrivalNs} misses
-     * no pause of over 1.5 ms.
+     * no pause of over 1.5 ms, and bounds the writes of each iteration.
      */
     public void enablePauseDetection(BooleanSupplier mayReceiveOrders) {
         pauseDetectionCondition = mayReceiveOrders;
@@ -345,9 +348,11 @@ public final class EventLoop implements AutoCloseable {
 
     /** Returns the longest sleep of {@link #runUntil}, and so the longest pause that it can take for sleep. */
     public long getMaxSleepNs() {
-        return pauseDetectionCondition != null && pauseDetectionCondition.getAsBoolean()
-                ? PAUSE_DETECTION_INTERVAL_NS
-                : MAX_WAIT_NS;
+        return mayReceiveOrders() ? PAUSE_DETECTION_INTERVAL_NS : MAX_WAIT_NS;
+    }
+
+    private boolean mayReceiveOrders() {
+        return pauseDetectionCondition != null && pauseDetectionCondition.getAsBoolean();
     }
 
     /** A wait of whole milliseconds costs the network one wake-up, and any other two. */
@@ -395,7 +400,7 @@ public final class EventLoop implements AutoCloseable {
 
     private int flushOutputs() {
         long startNs = nowNs;
-        int outputCount = flushScheduler.flushDueOutputs();
+        int outputCount = flushScheduler.flushDueOutputs(mayReceiveOrders() ? MAX_WRITE_DURATION_NS : Long.MAX_VALUE);
         if (outputCount > 0) {
             stageLatencies.record(Stage.REPLY, nowNs - startNs);
         }

@@ -126,6 +126,9 @@ final class InputForwarder {
         long replicaQueuedNs = Math.max(link.getQueuedNs(), primary == null ? 0 : primary.getQueuedNs());
         Connection connection = link.getConnection();
         long readDurationNs = loop.getRunningClock().measureSinceNs(connection.getReadStartNs());
+        if (link.pollLateAnswer()) {
+            window.onLateAnswer();
+        }
         window.acknowledge(linkSequence, Math.max(replicaQueuedNs, readDurationNs), connection.getArrivalNs());
     }
 

@@ -46,7 +46,9 @@ final class InputWindow {
     /** A large batch is written in parts, to notice a full socket. */
     private static final int MAX_UNFLUSHED_BYTES = 32 * 1024;
 
-    /** Inputs that are sent within this time share one {@code InputTime}. */
+    /**
+     * Inputs that are sent within this time share one {@code InputTime}. They wait no longer for the iteration's end.
+     */
     private static final long BATCH_DURATION_NS = MICROSECONDS.toNanos(200);
 
     private final EventLoop loop;
@@ -84,9 +86,14 @@ final class InputWindow {
         heldSequence = inputs.getTailSequence();
     }
 
+    /** See {@link CongestionWindow#onLateAnswer}. */
+    void onLateAnswer() {
+        congestionWindow.onLateAnswer();
+    }
+
     /** Returns whether a queue or a long silence holds inputs back, and not just the restart after an outage. */
     boolean isCongested() {
-        return (isFull() && !congestionWindow.isSlowStart()) || !isAnswering();
+        return (isFull() && congestionWindow.hasRecentOverload()) || !isAnswering();
     }
 
     private boolean isFull() {
@@ -135,14 +142,16 @@ final class InputWindow {
         totalCost += cost;
         buffer.putLong(slotOffset + SEND_TIME_OFFSET, loop.getRunningClock().getNowNs());
         buffer.putInt(slotOffset + COST_AT_SEND_OFFSET, totalCost);
-        if (loop.getNowNs() - batchStartNs > BATCH_DURATION_NS
-                || primary.getConnection().getPendingBytes() == 0) {
+        Connection connection = primary.getConnection();
+        boolean isBatchOld = loop.getNowNs() - batchStartNs > BATCH_DURATION_NS;
+        if ((isBatchOld && primary.getTimeWriter().hasUnwrittenBatch())
+                || connection.getPendingBytes() >= MAX_UNFLUSHED_BYTES) {
+            flush(connection);
+        }
+        if (isBatchOld || connection.getPendingBytes() == 0) {
             startBatch(primary);
         }
         appendInput(primary, slotOffset);
-        if (primary.getConnection().getPendingBytes() >= MAX_UNFLUSHED_BYTES) {
-            flush(primary.getConnection());
-        }
         return inputs.getTailSequence() - 1;
     }
 
@@ -199,8 +208,14 @@ final class InputWindow {
         if (latencyNs >= 0) {
             loop.getStageLatencies().record(Stage.PARTITION, latencyNs);
         }
+        long excessNs = runningNs - sendNs - delayController.getEstimator().getBaseRoundTripNs();
         congestionWindow.onAnswer(
-                costAtSend, totalCost, runningNs - sendNs, queuedNs, heldSequence > linkSequence, runningNs);
+                costAtSend,
+                totalCost,
+                runningNs - sendNs,
+                congestionWindow.estimateQueuedNs(queuedNs, excessNs, runningNs),
+                heldSequence > linkSequence,
+                runningNs);
     }
 
     /**

@@ -9,6 +9,7 @@ import com.wakefield.wex.config.Service;
 import com.wakefield.wex.gateway.forwarding.InputTimeWriter;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.ClockStepDecoder;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
@@ -87,6 +88,7 @@ final class ReplicaLink implements ConnectionHandler {
     private long progressNs;
     private long machineDelayNs;
     private long queuedNs;
+    private boolean hasLateAnswer;
     private boolean stalled;
 
     /** {@code route} has the indices of the replicas that forward, in order, and then that of the target. */
@@ -184,6 +186,13 @@ final class ReplicaLink implements ConnectionHandler {
         return queuedNs;
     }
 
+    /** Returns whether a report since the previous call has stated a wait above the queue limit. */
+    boolean pollLateAnswer() {
+        boolean result = hasLateAnswer;
+        hasLateAnswer = false;
+        return result;
+    }
+
     /** Returns whether the replica is a primary that cannot answer new inputs in time. */
     boolean isStalled() {
         return stalled;
@@ -215,8 +224,10 @@ final class ReplicaLink implements ConnectionHandler {
     @Override
     public void onFrame(Connection connection, Frame frame) {
         switch (frame.getType()) {
-            case ReportDecoder.TEMPLATE_ID ->
-                listener.getReportRouter().onReport(this, frame, frame.decode(reportDecoder));
+            case ReportDecoder.TEMPLATE_ID -> {
+                hasLateAnswer |= frame.decode(reportDecoder).queuedUs() > MarketRules.MAX_QUEUED_US;
+                listener.getReportRouter().onReport(this, frame, reportDecoder);
+            }
             case LinkAckDecoder.TEMPLATE_ID -> {
                 if (frame.decode(ackDecoder).linkSequence() != acknowledgedSequence) {
                     acknowledgedSequence = ackDecoder.linkSequence();

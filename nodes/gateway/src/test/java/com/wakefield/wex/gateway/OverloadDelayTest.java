@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.gateway.TimedMember.Answer;
-import com.wakefield.wex.partition.ReplicaNode;
-import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedProcess;
@@ -16,7 +14,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import org.agrona.collections.MutableLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -181,24 +178,8 @@ class OverloadDelayTest {
         switch (bottleneck) {
             case GATEWAY -> exchange.getProcess(exchange.getGateway(0)).setReadCostNsPerByte(5);
             case SEQUENCER -> exchange.getProcess(exchange.getPrimary(0)).setReadCostNsPerByte(12);
-            case MATCHER -> exchange.getReplicas(0).forEach(this::chargeForMatching);
+            case MATCHER -> exchange.getReplicas(0).forEach(exchange::chargeForMatching);
         }
-    }
-
-    /** An order takes about 14 bytes of the journal. */
-    private void chargeForMatching(NodeConfig node) {
-        SimulatedProcess process = exchange.getProcess(node);
-        Replica<?> replica = ((ReplicaNode) exchange.getNode(node)).getReplica();
-        MutableLong chargedPosition = new MutableLong(replica.getAppliedPosition());
-        process.getLoop().addAgent(nowNs -> {
-            long costNs = 60 * (replica.getAppliedPosition() - chargedPosition.get());
-            chargedPosition.set(replica.getAppliedPosition());
-            for (; costNs > 0; costNs -= STEP_NS) {
-                process.chargeCpuTime(Math.min(costNs, STEP_NS));
-                process.getLoop().refreshTime();
-            }
-            return 0;
-        });
     }
 
     private List<Answer> sendOrders(double loadFactor, int durationMs) {

@@ -21,6 +21,7 @@ import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.ReplayStart;
+import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.testsupport.RawConnection;
 import com.wakefield.wex.testsupport.SimulatedLink;
@@ -40,6 +41,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.agrona.collections.MutableLong;
 
 /** Two partitions and two gateways on a simulated network. */
 final class TestExchange implements AutoCloseable {
@@ -53,6 +55,8 @@ final class TestExchange implements AutoCloseable {
 
     /** So small that replays and lagging backups read from the disk. */
     private static final LogSizes SMALL_LOG_SIZES = new LogSizes(256 * 1024, 64 * 1024);
+
+    private static final long MATCHING_STEP_NS = 100_000;
 
     private final Simulation simulation = new Simulation(1);
     private ClusterConfig config;
@@ -224,6 +228,22 @@ final class TestExchange implements AutoCloseable {
 
     SessionOptions createOptions(int session) {
         return createOptions(session, ReplayStart.START_OF_DAY, List.of());
+    }
+
+    /** Limits the matcher of {@code node} to about 1,100 orders per millisecond, of 14 bytes of the journal each. */
+    void chargeForMatching(NodeConfig node) {
+        SimulatedProcess process = getProcess(node);
+        Replica<?> replica = ((ReplicaNode) getNode(node)).getReplica();
+        MutableLong chargedPosition = new MutableLong(replica.getAppliedPosition());
+        process.getLoop().addAgent(nowNs -> {
+            long costNs = 60 * (replica.getAppliedPosition() - chargedPosition.get());
+            chargedPosition.set(replica.getAppliedPosition());
+            for (; costNs > 0; costNs -= MATCHING_STEP_NS) {
+                process.chargeCpuTime(Math.min(costNs, MATCHING_STEP_NS));
+                process.getLoop().refreshTime();
+            }
+            return 0;
+        });
     }
 
     /** Drops all packets between {@code node} and each of {@code others}. */

@@ -1,6 +1,7 @@
 package com.wakefield.wex.gateway;
 
 import com.wakefield.wex.client.SessionListener;
+import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.client.TradingSession;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
@@ -28,10 +29,16 @@ final class TimedMember implements SessionListener {
     private final List<Answer> answers = new ArrayList<>();
 
     TimedMember(TestExchange exchange, int sessionNumber) {
+        this(
+                exchange,
+                exchange.getSimulation().startProcess("member").getLoop(),
+                exchange.createOptions(sessionNumber));
+    }
+
+    TimedMember(TestExchange exchange, EventLoop loop, SessionOptions options) {
         this.exchange = exchange;
-        EventLoop loop = exchange.getSimulation().startProcess("member").getLoop();
         this.clock = loop.getClock();
-        this.session = new TradingSession(loop, exchange.createOptions(sessionNumber), this);
+        this.session = new TradingSession(loop, options, this);
         exchange.waitUntil(session::isCaughtUp);
     }
 

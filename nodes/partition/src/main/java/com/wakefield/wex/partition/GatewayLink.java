@@ -80,7 +80,8 @@ final class GatewayLink {
     void onFrame(Frame frame) {
         switch (frame.getType()) {
             case OrderInputDecoder.TEMPLATE_ID -> inputReceiver.onOrderInput(frame, connection.getArrivalNs());
-            case InputTimeDecoder.TEMPLATE_ID -> inputReceiver.onInputTime(frame.decode(timeDecoder));
+            case InputTimeDecoder.TEMPLATE_ID ->
+                inputReceiver.onInputTime(frame.decode(timeDecoder), connection.getArrivalNs());
 
             case LoginInputDecoder.TEMPLATE_ID -> inputReceiver.onLoginInput(frame, connection);
             case LoginRenewalInputDecoder.TEMPLATE_ID ->

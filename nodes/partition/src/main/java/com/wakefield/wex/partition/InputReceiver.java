@@ -19,6 +19,7 @@ import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.replication.SavedEntry;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.RoundTripEstimator;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers the inputs that arrive on one gateway connection, checks their format, and passes them to the sequencer. */
@@ -32,6 +33,9 @@ final class InputReceiver {
     private final OrderInputDecoder orderDecoder = new OrderInputDecoder();
     private final LoginInputDecoder loginDecoder = new LoginInputDecoder();
     private final AttributeDecoder attributes = new AttributeDecoder();
+
+    /** From a batch's write to its arrival. The gateway's estimate of this clock is early, so that is a round trip. */
+    private final RoundTripEstimator transit = new RoundTripEstimator();
 
     private Sequencer.@Nullable LinkProgress progress;
     private long epoch;
@@ -91,9 +95,12 @@ final class InputReceiver {
         return BacklogMonitor.computeStandingWaitNs(recentWaitNs, socketBusyNs);
     }
 
-    void onInputTime(InputTimeDecoder time) {
-        sentNs = time.sentNs();
+    /** {@code time} has waited in the socket since {@code socketArrivalNs} at most. */
+    void onInputTime(InputTimeDecoder time, long socketArrivalNs) {
         upstreamQueuedNs = time.queuedNs();
+        long nowNs = loop.getNowNs();
+        transit.addSample(Math.max(0, nowNs - time.sentNs() - upstreamQueuedNs), nowNs - socketArrivalNs, nowNs);
+        sentNs = time.sentNs() + transit.getBaseRoundTripNs();
     }
 
     /** {@code input} has waited in the socket since {@code socketArrivalNs} at most, and not before it was sent. */

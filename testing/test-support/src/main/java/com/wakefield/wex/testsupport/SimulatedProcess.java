@@ -44,6 +44,7 @@ public final class SimulatedProcess {
     private long timerEventNs = Long.MAX_VALUE;
     private long systemCallDurationNs;
     private long readCostNsPerByte;
+    private long socketCallCostNs;
     private long cpuTimeNs;
     private boolean delaysWrites;
     private int systemCallsUntilCrash;
@@ -139,6 +140,11 @@ public final class SimulatedProcess {
         readCostNsPerByte = costNs;
     }
 
+    /** Makes each read and write of a TCP socket take {@code costNs} of CPU time. By default it takes none. */
+    public void setSocketCallCostNs(long costNs) {
+        socketCallCostNs = costNs;
+    }
+
     /**
      * Makes each write leave after the CPU time that precedes it in its iteration. By default it leaves at the
      * iteration's start, so a timestamp in it can arrive before its time.
@@ -210,10 +216,15 @@ public final class SimulatedProcess {
 
     /** The cost stands for the handling of the frames, during which the loop reads its clock. */
     void chargeRead(int length) {
+        chargeSocketCall();
         for (int remaining = length; remaining > 0 && readCostNsPerByte > 0; remaining -= Connection.STEP_LENGTH) {
             chargeCpuTime(Math.min(remaining, Connection.STEP_LENGTH) * readCostNsPerByte);
             loop.getRunningClock().advanceTo(platform.getMonotonicNs());
         }
+    }
+
+    void chargeSocketCall() {
+        chargeCpuTime(socketCallCostNs);
     }
 
     void wake() {

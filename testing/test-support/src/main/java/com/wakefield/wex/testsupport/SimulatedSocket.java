@@ -88,6 +88,10 @@ final class SimulatedSocket implements Socket, SimulatedChannel {
     @Override
     public int write(ByteBuffer source) throws IOException {
         simulation.beginSystemCall(0);
+        SimulatedProcess writer = simulation.getCurrentProcess();
+        if (writer != null) {
+            writer.chargeSocketCall();
+        }
         if (outgoingPackets.isRefused()) {
             abort();
         }

@@ -27,10 +27,13 @@ public final class FlushScheduler {
         return ordinaryGroup.policy.hasHighLoad();
     }
 
-    /** Writes the connections that are due, and returns their number. */
-    public int flushDueOutputs() {
+    /**
+     * Writes the connections that are due, and returns their number. Those that are not prioritized get
+     * {@code maxDurationNs}; the rest of them come first in the next call.
+     */
+    public int flushDueOutputs(long maxDurationNs) {
         deadlineNs = Long.MAX_VALUE;
-        return prioritizedGroup.flushDueOutputs() + ordinaryGroup.flushDueOutputs();
+        return prioritizedGroup.flushDueOutputs(Long.MAX_VALUE) + ordinaryGroup.flushDueOutputs(maxDurationNs);
     }
 
     long getNowNs() {
@@ -59,10 +62,15 @@ public final class FlushScheduler {
             deadlineNs = Math.min(deadlineNs, loop.getNowNs());
         }
 
-        private int flushDueOutputs() {
-            policy.advanceTo(loop.getNowNs());
+        private int flushDueOutputs(long maxDurationNs) {
+            long startNs = loop.getNowNs();
+            policy.advanceTo(startNs);
             int flushedCount = 0;
             for (int remainingCount = pendingOutputs.size(); remainingCount > 0; remainingCount--) {
+                if (loop.getNowNs() - startNs > maxDurationNs) {
+                    deadlineNs = Math.min(deadlineNs, loop.getNowNs());
+                    break;
+                }
                 ConnectionOutput output = pendingOutputs.remove();
                 long dueNs = output.computeFlushTimeNs();
                 if (dueNs > loop.getNowNs()) {

@@ -3,9 +3,12 @@ package com.wakefield.wex.gateway.forwarding;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.wakefield.wex.transport.timing.RunningClock;
+
 /**
- * The limit on the cost of the inputs that a gateway has in flight to one partition. It applies only once the nodes
- * measure a queue, on their running clocks. So distance, a late sync or a pause never lowers it.
+ * The limit on the cost of the inputs that a gateway has in flight to one partition. On a path with pauses, it applies
+ * only once the partition itself has been refusing orders for a while, so a backlog is never refused needlessly. On any
+ * other path a queue can only be an overload, and it applies at once. See journal/congestion-window.md.
  *
  * <p>All that was in flight when an input was sent has been answered within that input's latency. Scaling that cost to
  * the latency with a queue of {@link #TARGET_QUEUE_NS} gives the size that keeps the bottleneck busy, as in FAST TCP.
@@ -26,38 +29,42 @@ public final class CongestionWindow {
     /** A shorter pause leaves less than the target in the queue. */
     private static final long MIN_PAUSE_NS = TARGET_QUEUE_NS;
 
-    private static final long MAX_PAUSE_NS = MILLISECONDS.toNanos(20);
-
-    /** At three quarters of the capacity, the backlog of a pause drains in three times its duration. */
-    private static final int DRAIN_FACTOR = 3;
-
     private static final long PAUSE_RETENTION_NS = MILLISECONDS.toNanos(2_000);
 
-    /** Where pauses occur, a shorter queue is left alone: the primary refuses nothing for it, and a limit would. */
-    private static final long OVERLOAD_QUEUE_NS = MICROSECONDS.toNanos(3_500);
+    /** Refusing an order costs the primary nearly as much as accepting it, so only a gateway can shed an overload. */
+    private static final long MIN_OVERLOAD_NS = MILLISECONDS.toNanos(5);
+
+    /** Replicas acknowledge at least this often. A longer silence shows no overload. */
+    private static final long MAX_SAMPLE_NS = MILLISECONDS.toNanos(2);
 
     private static final long IDLE_QUEUE_NS = TARGET_QUEUE_NS / 2;
-    private static final long NO_QUEUE = Long.MAX_VALUE;
-    private static final long LIMITING = Long.MIN_VALUE;
     private static final int UNLIMITED = Integer.MAX_VALUE;
     private static final int RESTART_FACTOR = 4;
 
     private int size = UNLIMITED;
-    private boolean isSlowStart;
-    private long pauseNs;
-    private long pauseEndNs;
+    private long quietFromNs = Long.MIN_VALUE;
+    private long answerNs;
+    private boolean hasLateAnswer;
 
-    /** Since when every answer has shown a queue, or {@link #LIMITING} from the first decrease until no input waits. */
-    private long queueStartNs = NO_QUEUE;
+    /**
+     * Rises with the time in which answers exceed the queue limit, and falls while the window or the partition has
+     * room.
+     */
+    private long overloadNs;
 
     /** Returns the limit while the oldest input in flight has the age {@code oldestAgeNs}. */
     public int getSize(long oldestAgeNs) {
         return Math.min(size, computeMaxSize(oldestAgeNs));
     }
 
-    /** Returns whether no queue has appeared since {@link #restart}, and inputs still wait. */
-    public boolean isSlowStart() {
-        return isSlowStart;
+    /** Returns whether a recent queue or refusal shows that a full window may be the partition's limit. */
+    public boolean hasRecentOverload() {
+        return overloadNs > 0;
+    }
+
+    /** The answer of an order or a cancel states a wait above the queue limit. */
+    public void onLateAnswer() {
+        hasLateAnswer = true;
     }
 
     /** Returns the limit of a window that has seen no queue. */
@@ -74,42 +81,37 @@ public final class CongestionWindow {
      * @param wasFull whether an input has had to wait since it was sent
      */
     public void onAnswer(int costAtSend, int cost, long latencyNs, long queuedNs, boolean wasFull, long nowNs) {
+        long sampleNs = Math.min(nowNs - answerNs, MAX_SAMPLE_NS);
+        answerNs = nowNs;
+        if (hasLateAnswer && queuedNs > TARGET_QUEUE_NS) {
+            overloadNs = Math.min(MIN_OVERLOAD_NS, overloadNs + sampleNs);
+        } else if (!wasFull || queuedNs < IDLE_QUEUE_NS) {
+            overloadNs = Math.max(0, overloadNs - sampleNs);
+        }
+        hasLateAnswer = false;
+
         long pathNs = Math.max(0, latencyNs - queuedNs);
         long targetSize = MIN_SIZE + costAtSend * (pathNs + TARGET_QUEUE_NS) / Math.max(1, pathNs + queuedNs);
-        long recentPauseNs = getRecentPauseNs(nowNs);
-        boolean isLimiting = queueStartNs == LIMITING;
-        if (queuedNs > (isLimiting || recentPauseNs == 0 ? TARGET_QUEUE_NS : OVERLOAD_QUEUE_NS)) {
-            queueStartNs = Math.min(queueStartNs, nowNs);
-            if ((wasFull || cost >= costAtSend) && queueStartNs <= nowNs - DRAIN_FACTOR * recentPauseNs) {
+        if (queuedNs > TARGET_QUEUE_NS && isOverloaded(nowNs)) {
+            if (wasFull || cost >= costAtSend) {
                 setSize(targetSize);
-                queueStartNs = LIMITING;
-                isSlowStart = false;
+                overloadNs = MIN_OVERLOAD_NS;
             }
         } else if (!wasFull) {
-            queueStartNs = NO_QUEUE;
-            isSlowStart = false;
             setSize(2L * size);
         } else {
-            if (!isLimiting && queuedNs <= TARGET_QUEUE_NS) {
-                queueStartNs = NO_QUEUE;
-            }
-            // On a path with pauses, a size that fits the mean latency can leave the bottleneck idle for good.
-            boolean doubles = isSlowStart || (recentPauseNs > 0 && queuedNs < IDLE_QUEUE_NS);
             long doubledSize = MIN_SIZE + 2L * costAtSend;
-            setSize(Math.max(size, doubles ? doubledSize : Math.min(doubledSize, targetSize)));
+            setSize(Math.max(size, hasRecentOverload() ? Math.min(doubledSize, targetSize) : doubledSize));
         }
     }
 
     /**
      * No answer has been handled for {@code durationNs}. Where this path pauses, so do other gateways and members,
-     * whose backlogs look like the start of an overload. So a queue then lowers the size only if it outlasts the
-     * backlog of such a pause.
+     * whose backlogs look like the start of an overload.
      */
     public void onPause(long durationNs, long nowNs) {
         if (durationNs > MIN_PAUSE_NS) {
-            // The longest pause counts, and fades with each shorter one.
-            pauseNs = Math.min(MAX_PAUSE_NS, Math.max(durationNs, getRecentPauseNs(nowNs) * 7 / 8));
-            pauseEndNs = nowNs;
+            quietFromNs = nowNs + PAUSE_RETENTION_NS;
         }
     }
 
@@ -117,21 +119,29 @@ public final class CongestionWindow {
      * The socket is full with {@code cost} in flight. Behind it, the inputs of all sessions would wait in one queue.
      */
     public void onWriteBlocked(int cost, long nowNs) {
-        if (nowNs - pauseEndNs >= getRecentPauseNs(nowNs)) {
+        if (isOverloaded(nowNs)) {
             setSize(Math.min(size, Math.max(MIN_SIZE, cost / 2)));
-            isSlowStart = false;
+            overloadNs = MIN_OVERLOAD_NS;
         }
     }
 
     /** Cancels have been held during an outage, with {@code cost} in flight. They must not leave in one burst. */
     public void restart(int cost) {
         setSize(Math.min(size, MIN_SIZE + (long) RESTART_FACTOR * cost));
-        isSlowStart = true;
-        queueStartNs = LIMITING;
+        overloadNs = 0;
     }
 
-    private long getRecentPauseNs(long nowNs) {
-        return nowNs - pauseEndNs < PAUSE_RETENTION_NS ? pauseNs : 0;
+    /**
+     * Returns an input's wait in queues. The nodes have measured {@code measuredNs}, which misses the queues between
+     * them. Without recent pauses, nothing else explains a latency that is {@code excessNs} above the lowest.
+     */
+    public long estimateQueuedNs(long measuredNs, long excessNs, long nowNs) {
+        return nowNs >= quietFromNs ? Math.max(measuredNs, excessNs - RunningClock.MAX_STEP_NS) : measuredNs;
+    }
+
+    /** Returns whether a queue cannot be the backlog of a pause. */
+    private boolean isOverloaded(long nowNs) {
+        return overloadNs == MIN_OVERLOAD_NS || nowNs >= quietFromNs;
     }
 
     private void setSize(long newSize) {

@@ -32,6 +32,10 @@ public final class InputTimeWriter {
         }
     }
 
+    public boolean hasUnwrittenBatch() {
+        return !unwrittenMessages.isEmpty();
+    }
+
     private void completeMessages(OutputBuffer output) {
         while (!unwrittenMessages.isEmpty()) {
             int offset = output.getStartOffset() + (int) unwrittenMessages.removeLong();

@@ -19,6 +19,9 @@ public final class SessionCredit {
     /** If every request of an interval has waited this long, they are refused anyway. */
     private static final long START_WAIT_NS = MILLISECONDS.toNanos(4);
 
+    /** The backlog of a pause waits that long too, but has begun to shrink after this many intervals. */
+    private static final int START_INTERVAL_COUNT = 4;
+
     private static final long TARGET_WAIT_NS = MILLISECONDS.toNanos(1);
 
     /** A session that sends less is not the cause. */
@@ -43,6 +46,7 @@ public final class SessionCredit {
     private long intervalStartNs;
     private long minWaitNs;
     private long previousMinWaitNs;
+    private int lateIntervalCount;
     private int requestCount;
     private double rate = UNLIMITED;
     private boolean hasDecreased;
@@ -55,7 +59,8 @@ public final class SessionCredit {
     /** A request has waited {@code waitNs} in the socket. Both times are on the running clock. */
     public void onRequest(long waitNs, long nowNs) {
         if (nowNs - intervalStartNs >= INTERVAL_NS) {
-            if (rate != UNLIMITED || minWaitNs > START_WAIT_NS) {
+            lateIntervalCount = minWaitNs > START_WAIT_NS ? lateIntervalCount + 1 : 0;
+            if (rate != UNLIMITED || (lateIntervalCount >= START_INTERVAL_COUNT && minWaitNs >= previousMinWaitNs)) {
                 updateRate((double) requestCount * SECONDS.toNanos(1) / (nowNs - intervalStartNs));
             }
             intervalStartNs = nowNs;

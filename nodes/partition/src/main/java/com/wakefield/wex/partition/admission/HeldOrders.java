@@ -40,6 +40,10 @@ public final class HeldOrders {
         int offset = slots.addSlot();
         slots.getBuffer().putLong(offset, backlog.getAdmissionTimeNs() - waitNs);
         slots.getBuffer().putBytes(offset + FRAME_OFFSET, input.getBuffer(), input.getOffset(), input.getLength());
+        if (!backlog.isHolding()) {
+            // Otherwise a busy link would add more than a batch per iteration, and this queue would never end.
+            release(1);
+        }
         return true;
     }
 
