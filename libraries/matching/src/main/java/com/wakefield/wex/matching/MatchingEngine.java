@@ -1,5 +1,6 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.protocol.ReportBatch;
 import com.wakefield.wex.matching.auction.AuctionPricer;
 import com.wakefield.wex.matching.book.Level;
 import com.wakefield.wex.matching.book.Order;
@@ -74,13 +75,22 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
     private boolean isApplying;
 
     public MatchingEngine(ReportListener listener) {
-        reports = new ReportWriter(listener);
+        this(new ReportWriter(listener::onBatch));
+    }
+
+    private MatchingEngine(ReportWriter reports) {
+        this.reports = reports;
         SweepMeter sweepMeter = new SweepMeter(state, reports);
         Matcher matcher = new Matcher(state, reports, bookEvents, sweepMeter);
         MassCanceler massCanceler = new MassCanceler(state, matcher, reports);
         control = new MarketControl(
                 state, matcher, massCanceler, new OperatorCanceler(state, matcher, massCanceler), reports, bookEvents);
         requests = new RequestQueue(state, matcher, massCanceler, sweepMeter, reports);
+    }
+
+    /** Creates an engine that passes its reports on in batches, each of which is valid during the call. */
+    public static MatchingEngine createWithBatchListener(Consumer<ReportBatch> listener) {
+        return new MatchingEngine(new ReportWriter(listener));
     }
 
     /**

@@ -1,5 +1,6 @@
 package com.wakefield.wex.matching;
 
+import java.util.function.Consumer;
 import com.wakefield.wex.matching.book.Book;
 import com.wakefield.wex.matching.book.Order;
 import com.wakefield.wex.matching.book.OrderExtensions;
@@ -37,14 +38,14 @@ public final class ReportWriter {
 
     private final ReportBatch batch = new ReportBatch();
     private final byte[] frames = batch.getFrames();
-    private final ReportListener listener;
+    private final Consumer<ReportBatch> listener;
     private int length;
     private int partition;
     private long timestampNs;
     private long requestId;
     private int queuedUs;
 
-    public ReportWriter(ReportListener listener) {
+    public ReportWriter(Consumer<ReportBatch> listener) {
         this.listener = listener;
     }
 
@@ -68,9 +69,11 @@ public final class ReportWriter {
 
     /** Passes the encoded reports to the listener. */
     void flush() {
-        batch.setLength(length);
-        listener.onBatch(batch);
-        length = 0;
+        if (length > 0) {
+            batch.setLength(length);
+            listener.accept(batch);
+            length = 0;
+        }
     }
 
     void reportAccepted(Session session, long book, long order, int price) {

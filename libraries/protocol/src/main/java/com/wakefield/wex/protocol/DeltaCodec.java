@@ -1,10 +1,11 @@
 package com.wakefield.wex.protocol;
 
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import static org.agrona.BufferUtil.ARRAY_BASE_OFFSET;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.nio.ByteOrder;
 import java.util.Objects;
-import org.agrona.BufferUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.UnsafeApi;
@@ -22,6 +23,10 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 public final class DeltaCodec {
     private static final int MAX_WORD_COUNT = 16;
+    private static final int REPORT_PREFIX_LENGTH = getPrefixLength(ReportDecoder.BLOCK_LENGTH);
+
+    /** The prefix of a report whose words all take eight bytes. */
+    private static final long MAX_REPORT_PREFIX = 0x8_8888_8888_8888L;
 
     static {
         if (!ByteOrder.nativeOrder().equals(LITTLE_ENDIAN)) {
@@ -50,33 +55,60 @@ public final class DeltaCodec {
 
     /** Encodes the message at {@code messageOffset} and returns its encoded length. */
     public int encode(DirectBuffer message, int messageOffset, MutableDirectBuffer encoded, int encodedOffset) {
+        int messageLength = previous.capacity();
+        message.boundsCheck(messageOffset, messageLength);
         encoded.boundsCheck(encodedOffset, getMaxEncodedLength());
-        return encodeWords(
-                message,
-                messageOffset,
-                previous.capacity(),
-                previous.byteArray(),
-                previous.addressOffset(),
-                encoded.byteArray(),
-                encoded.addressOffset() + encodedOffset);
+        byte[] messageArray = message.byteArray();
+        byte[] previousArray = previous.byteArray();
+        byte[] encodedArray = encoded.byteArray();
+        long messageAddress = message.addressOffset() + messageOffset;
+        long prefixAddress = encoded.addressOffset() + encodedOffset;
+        long address = prefixAddress + prefixLength;
+        long prefix = 0;
+        for (int offset = 0; offset < messageLength; offset += Long.BYTES) {
+            long word = UnsafeApi.getLong(messageArray, messageAddress + offset);
+            long zigzag = replacePreviousWord(previousArray, ARRAY_BASE_OFFSET + offset, word);
+            long byteCount = Long.BYTES - countLeadingZeroBytes(zigzag);
+            UnsafeApi.putLong(encodedArray, address, zigzag);
+            address += byteCount;
+            prefix |= byteCount << (offset >>> 1);
+        }
+        for (int index = 0; index < prefixLength; index++) {
+            UnsafeApi.putByte(encodedArray, prefixAddress + index, (byte) (prefix >>> (index * Byte.SIZE)));
+        }
+        return (int) (address - prefixAddress);
     }
 
     /**
-     * Like {@link #encode}, for a caller that keeps the previous message at {@code previousOffset} of the output array.
+     * Like {@link #encode}, for the fields of a report, and for a caller that keeps the previous ones at
+     * {@code previousOffset} of the output array. The JIT compiler does not unroll a loop over the 13 words.
      */
-    public static int encodeInArray(
-            DirectBuffer message,
-            int messageOffset,
-            int messageLength,
-            byte[] array,
-            int previousOffset,
-            int encodedOffset) {
-        checkMessageLength(messageLength);
-        Objects.checkFromIndexSize(previousOffset, messageLength, array.length);
-        Objects.checkFromIndexSize(encodedOffset, getPrefixLength(messageLength) + messageLength, array.length);
-        long base = BufferUtil.ARRAY_BASE_OFFSET;
-        return encodeWords(
-                message, messageOffset, messageLength, array, base + previousOffset, array, base + encodedOffset);
+    public static int encodeReport(byte[] source, int reportOffset, byte[] array, int previousOffset, int offset) {
+        Objects.checkFromIndexSize(reportOffset, ReportDecoder.BLOCK_LENGTH, source.length);
+        Objects.checkFromIndexSize(previousOffset, ReportDecoder.BLOCK_LENGTH, array.length);
+        Objects.checkFromIndexSize(offset, REPORT_PREFIX_LENGTH + ReportDecoder.BLOCK_LENGTH, array.length);
+        long report = ARRAY_BASE_OFFSET + reportOffset;
+        long previous = ARRAY_BASE_OFFSET + previousOffset;
+        long start = ARRAY_BASE_OFFSET + offset;
+        long zeroCounts = 0;
+        zeroCounts = encodeReportWord(source, report, array, previous, start, 0, zeroCounts);
+        zeroCounts = encodeReportWord(source, report, array, previous, start, 1, zeroCounts);
+        zeroCounts = encodeReportWord(source, report, array, previous, start, 2, zeroCounts);
+        zeroCounts = encodeReportWord(source, report, array, previous, start, 3, zeroCounts);
+        zeroCounts = encodeReportWord(source, report, array, previous, start, 4, zeroCounts);
+        zeroCounts = encodeReportWord(source, report, array, previous, start, 5, zeroCounts);
+        zeroCounts = encodeReportWord(source, report, array, previous, start, 6, zeroCounts);
+        zeroCounts = encodeReportWord(source, report, array, previous, start, 7, zeroCounts);
+        zeroCounts = encodeReportWord(source, report, array, previous, start, 8, zeroCounts);
+        zeroCounts = encodeReportWord(source, report, array, previous, start, 9, zeroCounts);
+        zeroCounts = encodeReportWord(source, report, array, previous, start, 10, zeroCounts);
+        zeroCounts = encodeReportWord(source, report, array, previous, start, 11, zeroCounts);
+        zeroCounts = encodeReportWord(source, report, array, previous, start, 12, zeroCounts);
+        long prefix = MAX_REPORT_PREFIX - (zeroCounts >>> Byte.SIZE);
+        // Two overlapping stores write its seven bytes.
+        UnsafeApi.putInt(array, start, (int) prefix);
+        UnsafeApi.putInt(array, start + 3, (int) (prefix >>> (3 * Byte.SIZE)));
+        return REPORT_PREFIX_LENGTH + ReportDecoder.BLOCK_LENGTH - (int) (zeroCounts & 0xff);
     }
 
     /** Decodes the message at {@code encodedOffset} and returns its encoded length. */
@@ -96,35 +128,25 @@ public final class DeltaCodec {
         return offset - encodedOffset;
     }
 
-    /** The callers check the bounds of both arrays, once per message instead of once per word. */
-    private static int encodeWords(
-            DirectBuffer message,
-            int messageOffset,
-            int messageLength,
-            byte[] previousArray,
-            long previousAddress,
-            byte[] encodedArray,
-            long prefixAddress) {
-        message.boundsCheck(messageOffset, messageLength);
-        byte[] messageArray = message.byteArray();
-        long messageAddress = message.addressOffset() + messageOffset;
-        int prefixLength = getPrefixLength(messageLength);
-        long address = prefixAddress + prefixLength;
-        long prefix = 0;
-        for (int offset = 0; offset < messageLength; offset += Long.BYTES) {
-            long word = UnsafeApi.getLong(messageArray, messageAddress + offset);
-            long difference = word - UnsafeApi.getLong(previousArray, previousAddress + offset);
-            long zigzag = (difference << 1) ^ (difference >> 63);
-            long byteCount = (Long.SIZE + 7L - Long.numberOfLeadingZeros(zigzag)) >>> 3;
-            UnsafeApi.putLong(previousArray, previousAddress + offset, word);
-            UnsafeApi.putLong(encodedArray, address, zigzag);
-            address += byteCount;
-            prefix |= byteCount << (offset >>> 1);
-        }
-        for (int index = 0; index < prefixLength; index++) {
-            UnsafeApi.putByte(encodedArray, prefixAddress + index, (byte) (prefix >>> (index * Byte.SIZE)));
-        }
-        return (int) (address - prefixAddress);
+    /** {@code zeroCounts} has the omitted bytes so far: their sum in the lowest byte, and then four bits per word. */
+    private static long encodeReportWord(
+            byte[] source, long report, byte[] array, long previous, long start, int index, long zeroCounts) {
+        int offset = index * Long.BYTES;
+        long zigzag = replacePreviousWord(array, previous + offset, UnsafeApi.getLong(source, report + offset));
+        UnsafeApi.putLong(array, start - (zeroCounts & 0xff) + (REPORT_PREFIX_LENGTH + offset), zigzag);
+        long zeroCount = countLeadingZeroBytes(zigzag);
+        return zeroCounts + zeroCount + (zeroCount << (Byte.SIZE + index * 4));
+    }
+
+    /** Stores {@code word} at {@code address}, and returns its zigzag-encoded difference from the one that was there. */
+    private static long replacePreviousWord(byte[] array, long address, long word) {
+        long difference = word - UnsafeApi.getLong(array, address);
+        UnsafeApi.putLong(array, address, word);
+        return (difference << 1) ^ (difference >> 63);
+    }
+
+    private static long countLeadingZeroBytes(long word) {
+        return Long.numberOfLeadingZeros(word) >>> 3;
     }
 
     private static int getPrefixLength(int messageLength) {

@@ -1,5 +1,6 @@
 package com.wakefield.wex.protocol;
 
+import org.agrona.DirectBuffer;
 import static org.agrona.BufferUtil.ARRAY_BASE_OFFSET;
 
 import com.wakefield.wex.protocol.codec.ReportDecoder;
@@ -11,8 +12,10 @@ import org.agrona.concurrent.UnsafeBuffer;
  * Offsets are not checked, and integers are read in the byte order in which the matcher stores them.
  */
 public final class ReportBatch {
-    /** A batch of at most this length has room for any report. It holds 64 without attributes. */
-    public static final int MAX_FRAME_OFFSET = 63 * Reports.MIN_FRAME_LENGTH;
+    public static final int MAX_REPORT_COUNT = 64;
+
+    /** A batch of at most this length has room for any report. */
+    public static final int MAX_FRAME_OFFSET = (MAX_REPORT_COUNT - 1) * Reports.MIN_FRAME_LENGTH;
 
     /** A writer may store whole words, and so up to seven bytes after the last frame. */
     private final byte[] frames = new byte[MAX_FRAME_OFFSET + Reports.MAX_FRAME_LENGTH + Long.BYTES];
@@ -34,13 +37,26 @@ public final class ReportBatch {
         this.length = length;
     }
 
-    public int getNextOffset(int offset) {
-        return offset + Frame.decodeLength(UnsafeApi.getInt(frames, ARRAY_BASE_OFFSET + offset));
+    public DirectBuffer getBuffer() {
+        return buffer;
     }
 
-    public int getSession(int offset) {
+    public int getNextOffset(int offset) {
+        return offset + getFrameLength(frames, offset);
+    }
+
+    public static int getFrameLength(byte[] frames, int offset) {
+        return Frame.decodeLength(UnsafeApi.getInt(frames, ARRAY_BASE_OFFSET + offset));
+    }
+
+    public static int getSession(byte[] frames, int offset) {
         return UnsafeApi.getInt(
                 frames, ARRAY_BASE_OFFSET + offset + Frame.HEADER_LENGTH + ReportDecoder.sessionEncodingOffset());
+    }
+
+    /** Returns the wire value of the report's type. */
+    public static int getReportType(byte[] frames, int offset) {
+        return frames[offset + Frame.HEADER_LENGTH + ReportDecoder.reportTypeEncodingOffset()];
     }
 
     /** Returns a view that is valid until the next call. */

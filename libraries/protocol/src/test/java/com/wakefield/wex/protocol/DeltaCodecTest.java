@@ -1,5 +1,7 @@
 package com.wakefield.wex.protocol;
 
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,6 +30,29 @@ class DeltaCodecTest {
 
             assertThat(decoder.decode(encoded, 0, decoded, 0)).isEqualTo(encodedLength);
             assertThat(decoded.byteArray()).isEqualTo(message.byteArray());
+        }
+    }
+
+    @Test
+    void shouldEncodeAReportLikeAnyOtherMessage() {
+        int reportLength = ReportDecoder.BLOCK_LENGTH;
+        SplittableRandom random = new SplittableRandom(1);
+        DeltaCodec codec = new DeltaCodec(reportLength);
+        byte[] reportBytes = new byte[reportLength];
+        UnsafeBuffer report = new UnsafeBuffer(reportBytes);
+        byte[] expected = new byte[codec.getMaxEncodedLength()];
+        byte[] array = new byte[reportLength + expected.length];
+
+        for (int reportIndex = 0; reportIndex < 2_000; reportIndex++) {
+            int maxShift = 1 + reportIndex % Long.SIZE;
+            for (int offset = 0; offset < reportLength && reportIndex % 10 != 0; offset += Long.BYTES) {
+                report.putLong(offset, report.getLong(offset) + (random.nextLong() >> random.nextInt(maxShift)));
+            }
+            int expectedLength = codec.encode(report, 0, new UnsafeBuffer(expected), 0);
+            int length = DeltaCodec.encodeReport(reportBytes, 0, array, 0, reportLength);
+
+            assertThat(Arrays.copyOfRange(array, reportLength, reportLength + length))
+                    .isEqualTo(Arrays.copyOf(expected, expectedLength));
         }
     }
 

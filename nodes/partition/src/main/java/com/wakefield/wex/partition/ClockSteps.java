@@ -25,10 +25,14 @@ final class ClockSteps {
         lastTimestampNs = entry.getTimestampNs();
     }
 
+    boolean hasSteps() {
+        return lastStepPosition != 0;
+    }
+
     /** Returns a new step if {@code report} is the first of its session since the last one. */
     @Nullable
     Step recordReport(ReportDecoder report) {
-        if (lastStepPosition == 0) {
+        if (!hasSteps()) {
             return null;
         }
         List<Step> steps = getSteps(report.session());

@@ -1,6 +1,6 @@
 package com.wakefield.wex.partition;
 
-import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.ReportBatch;
 import com.wakefield.wex.transport.Clock;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.StageLatencies;
@@ -27,11 +27,16 @@ final class MatchTimer {
         lastAnswerNs = entryStartNs;
     }
 
-    void onReport(ReportDecoder report) {
-        if (entryCount % ENTRIES_PER_SAMPLE == 0 && report.requestId() != 0) {
-            long nowNs = clock.getMonotonicNs();
-            latencies.record(Stage.MATCH_INPUT, nowNs - lastAnswerNs);
-            lastAnswerNs = nowNs;
+    void onReports(ReportBatch batch) {
+        if (entryCount % ENTRIES_PER_SAMPLE != 0) {
+            return;
+        }
+        for (int offset = 0; offset < batch.getLength(); offset = batch.getNextOffset(offset)) {
+            if (batch.getReport(offset).requestId() != 0) {
+                long nowNs = clock.getMonotonicNs();
+                latencies.record(Stage.MATCH_INPUT, nowNs - lastAnswerNs);
+                lastAnswerNs = nowNs;
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package com.wakefield.wex.partition;
 
+import com.wakefield.wex.protocol.ReportBatch;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.wakefield.wex.protocol.codec.ReportDecoder;
@@ -37,30 +38,43 @@ final class OpenBlocks {
     private static final VarHandle CHAR_VIEW = MethodHandles.byteArrayViewVarHandle(char[].class, LITTLE_ENDIAN);
 
     private final UnsafeBuffer buffer = new UnsafeBuffer();
+    private final byte[][] batchArrays = new byte[ReportBatch.MAX_REPORT_COUNT][];
     private byte[][] arraysBySession = new byte[0][];
 
-    /** Loads the state that the session's next report needs into the cache, and returns a meaningless value. */
-    int prefetchState(int session) {
-        byte[] array = getArray(session);
-        return array[BLOCK_OFFSET / 2] + array[BLOCK_OFFSET - 1];
-    }
+    @SuppressWarnings("UnusedVariable") // Storing the sum stops the JIT compiler from removing the loads.
+    private int loadedSum;
 
-    /** Loads the end of the block, whose address depends on what {@link #prefetchState} loads. */
-    int prefetchEnd(int session) {
-        byte[] array = getArray(session);
-        int endOffset = getField(array, END_OFFSET);
-        return array[endOffset] + array[endOffset + TYPICAL_REPORT_LENGTH];
+    /** Loads what {@link #addReport} needs for {@code batch}, in short loops whose cache misses overlap. */
+    void prefetchBlocks(ReportBatch batch) {
+        byte[] frames = batch.getFrames();
+        byte[][] arrays = batchArrays;
+        int length = batch.getLength();
+        int count = 0;
+        int sum = 0;
+        for (int offset = 0; offset < length; offset += ReportBatch.getFrameLength(frames, offset)) {
+            byte[] array = getArray(ReportBatch.getSession(frames, offset));
+            arrays[count++] = array;
+            sum += array[BLOCK_OFFSET - 1] + array[BLOCK_OFFSET / 2];
+        }
+        for (int index = 0; index < count; index++) {
+            byte[] array = arrays[index];
+            int endOffset = getField(array, END_OFFSET);
+            sum += array[endOffset + TYPICAL_REPORT_LENGTH] + array[endOffset];
+        }
+        loadedSum += sum;
     }
 
     /** Returns whether the session's block is now full, and has to be sealed before its next report. */
-    boolean addReport(int session, ReportDecoder report) {
+    boolean addReport(int session, byte[] frames, int frameOffset) {
         byte[] array = getArray(session);
         int endOffset = getField(array, END_OFFSET);
-        endOffset += ReportBlock.encodeReport(report, array, LAST_REPORT_OFFSET, endOffset);
+        endOffset += ReportBlock.encodeReport(frames, frameOffset, array, LAST_REPORT_OFFSET, endOffset);
         int reportCount = getField(array, COUNT_OFFSET) + 1;
         setField(array, END_OFFSET, endOffset);
         setField(array, COUNT_OFFSET, reportCount);
-        ensureCapacity(session, endOffset);
+        if (array.length < endOffset + ReportBlock.MAX_REPORT_LENGTH) {
+            ensureCapacity(session, endOffset);
+        }
         return reportCount == ReportBlock.CAPACITY;
     }
 

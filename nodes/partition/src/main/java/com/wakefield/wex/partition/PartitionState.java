@@ -11,7 +11,6 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.ReportBatch;
-import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.codec.AuditInputDecoder;
 import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
@@ -40,14 +39,17 @@ public final class PartitionState implements StateMachine {
     private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
     /** Receives results as entries are applied. */
-    interface Listener extends ReportListener {
+    interface Listener {
+        /** {@code batch} is part of one entry, and is valid during the call. */
+        void onReports(ReportBatch batch);
+
         /** A login of {@code session} has been accepted or refused. */
         void onLogin(int session);
 
-        /** Precedes the report that {@code step} names. */
+        /** Precedes the batch of the report that {@code step} names. */
         default void onClockStep(int session, ClockSteps.Step step) {}
 
-        /** Precedes the first report of the segments of {@code history} from {@code firstIndex}. */
+        /** Precedes the batch of the first report of the segments of {@code history} from {@code firstIndex}. */
         default void onSegments(int session, StreamHistory history, int firstIndex) {}
 
         void onEntryStart();
@@ -74,7 +76,7 @@ public final class PartitionState implements StateMachine {
 
     /** Creates a state that matches on {@code matcherExecutor}, or on the calling thread if that is null. */
     public PartitionState(@Nullable Executor matcherExecutor) {
-        matcher = new MatcherPipeline(new ReportRecorder(), matcherExecutor);
+        matcher = new MatcherPipeline(this::recordBatch, matcherExecutor);
     }
 
     /** Requires an empty pipeline; see {@code Replica.getDrainedStateMachine}. */
@@ -262,43 +264,43 @@ public final class PartitionState implements StateMachine {
         }
     }
 
-    private final class ReportRecorder implements ReportListener {
-        @SuppressWarnings("UnusedVariable") // Storing the sum stops the JIT compiler from removing the loads.
-        private long loadedSum;
-
-        @Override
-        public void onBatch(ReportBatch batch) {
-            entryCrc.update(batch.getFrames(), 0, batch.getLength());
-            long sum = 0;
-            for (int offset = 0; offset < batch.getLength(); offset = batch.getNextOffset(offset)) {
-                sum += openBlocks.prefetchState(batch.getSession(offset));
-            }
-            for (int offset = 0; offset < batch.getLength(); offset = batch.getNextOffset(offset)) {
-                sum += openBlocks.prefetchEnd(batch.getSession(offset));
-            }
-            loadedSum += sum;
-            ReportListener.super.onBatch(batch);
+    private void recordBatch(ReportBatch batch) {
+        entryCrc.update(batch.getFrames(), 0, batch.getLength());
+        openBlocks.prefetchBlocks(batch);
+        logReports(batch, requireNonNull(output));
+        if (listener != null) {
+            listener.onReports(batch);
         }
+    }
 
-        @Override
-        public void onReport(ReportDecoder report) {
-            int session = report.session();
-            if (openBlocks.addReport(session, report)) {
-                getReports(session).addSealedBlock(openBlocks.sealBlock(session, requireNonNull(output)));
+    private void logReports(ReportBatch batch, OutputAppender entryOutput) {
+        byte[] frames = batch.getFrames();
+        int length = batch.getLength();
+        boolean hasClockSteps = clockSteps.hasSteps();
+        for (int offset = 0; offset < length; offset += ReportBatch.getFrameLength(frames, offset)) {
+            int session = ReportBatch.getSession(frames, offset);
+            if (openBlocks.addReport(session, frames, offset)) {
+                getReports(session).addSealedBlock(openBlocks.sealBlock(session, entryOutput));
             }
-            tradeLog.recordReport(report, requireNonNull(output));
-            ClockSteps.Step step = clockSteps.recordReport(report);
-            int newSegmentCount = streamHistories.recordReport(report);
-            if (listener != null) {
-                if (newSegmentCount > 0) {
-                    StreamHistory history = streamHistories.getRecordedHistory(session);
-                    listener.onSegments(session, history, history.size() - newSegmentCount);
-                }
-                if (step != null) {
-                    listener.onClockStep(session, step);
-                }
-                listener.onReport(report);
+            if (TradeLog.isTradeReport(ReportBatch.getReportType(frames, offset))) {
+                tradeLog.recordReport(frames, offset, entryOutput);
             }
+            if (hasClockSteps || !streamHistories.isCurrent(session)) {
+                recordStreamChanges(batch.getReport(offset));
+            }
+        }
+    }
+
+    private void recordStreamChanges(ReportDecoder report) {
+        int session = report.session();
+        ClockSteps.Step step = clockSteps.recordReport(report);
+        int newSegmentCount = streamHistories.recordReport(report);
+        if (listener != null && newSegmentCount > 0) {
+            StreamHistory history = streamHistories.getRecordedHistory(session);
+            listener.onSegments(session, history, history.size() - newSegmentCount);
+        }
+        if (listener != null && step != null) {
+            listener.onClockStep(session, step);
         }
     }
 }

@@ -1,5 +1,6 @@
 package com.wakefield.wex.partition;
 
+import com.wakefield.wex.protocol.ReportBatch;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.wakefield.wex.protocol.DeltaCodec;
@@ -54,19 +55,19 @@ public final class ReportBlock {
     }
 
     /**
-     * Encodes {@code report} at {@code offset}, and returns its length. {@code array} has the previous report's fields
-     * at {@code previousOffset}, and {@link #MAX_REPORT_LENGTH} bytes from {@code offset}.
+     * Encodes the report whose frame is at {@code frameOffset} at {@code offset}, and returns its length. {@code array}
+     * has the previous report's fields at {@code previousOffset}, and {@link #MAX_REPORT_LENGTH} bytes from
+     * {@code offset}.
      */
-    public static int encodeReport(ReportDecoder report, byte[] array, int previousOffset, int offset) {
-        int length = DeltaCodec.encodeInArray(
-                report.buffer(), report.offset(), ReportDecoder.BLOCK_LENGTH, array, previousOffset, offset);
-        int attributesLength = Reports.getFrameLength(report) - Reports.MIN_FRAME_LENGTH;
+    public static int encodeReport(byte[] frames, int frameOffset, byte[] array, int previousOffset, int offset) {
+        int length = DeltaCodec.encodeReport(frames, frameOffset + Frame.HEADER_LENGTH, array, previousOffset, offset);
+        int attributesLength = ReportBatch.getFrameLength(frames, frameOffset) - Reports.MIN_FRAME_LENGTH;
         if (attributesLength == 0) {
             return length;
         }
         array[offset + FLAG_OFFSET] |= ATTRIBUTES_FLAG;
         array[offset + length] = (byte) attributesLength;
-        report.buffer().getBytes(report.limit(), array, offset + length + 1, attributesLength);
+        System.arraycopy(frames, frameOffset + Reports.MIN_FRAME_LENGTH, array, offset + length + 1, attributesLength);
         return length + 1 + attributesLength;
     }
 

@@ -28,6 +28,8 @@ final class ReportSender {
     /** Replays have the same limit as live reports. With a lower one, live traffic would starve them. */
     private static final int MAX_PENDING_BYTES = 4 << 20;
 
+    private static final int NOTHING_QUEUED = -1;
+
     private final Replica<PartitionState> replica;
     private final Connection connection;
     private final ReportSubscriptions subscriptions;
@@ -41,6 +43,8 @@ final class ReportSender {
     private boolean isLive;
     private boolean hasReplayed;
     private int sentSymbolCount;
+    private int queuedStartOffset;
+    private int queuedEndOffset = NOTHING_QUEUED;
 
     ReportSender(
             EventLoop loop, Replica<PartitionState> replica, Connection connection, ReportSubscriptions subscriptions) {
@@ -83,6 +87,7 @@ final class ReportSender {
     void startLiveReports(long position) {
         sendNewSymbols();
         isLive = true;
+        subscriptions.setLive(this, true);
         LiveFrameCache cache = subscriptions.getCache();
         if (cache.hasAllFramesFrom(position)) {
             cache.forEachFrameFrom(position, this::sendCachedFrame);
@@ -97,6 +102,8 @@ final class ReportSender {
     void stopReports() {
         hasReplayed |= isLive && hasSessions();
         isLive = false;
+        subscriptions.setLive(this, false);
+        queuedEndOffset = NOTHING_QUEUED;
         skippedSessions.clear();
         replayer.cancelAllReplays();
     }
@@ -107,15 +114,27 @@ final class ReportSender {
         sessions.clear();
     }
 
-    void sendLiveReport(int session, DirectBuffer buffer, int offset, int length) {
+    /** Adjacent reports of {@code buffer} are copied together. Call {@link #sendQueuedReports} after the last. */
+    void queueLiveReport(int session, DirectBuffer buffer, int offset, int length) {
         if (!isLive) {
             return;
         }
         replayer.onLiveReport(session);
-        if (connection.getPendingBytes() < MAX_PENDING_BYTES) {
-            connection.appendFrames(buffer, offset, length);
-        } else {
-            skipReport(session);
+        if (offset != queuedEndOffset) {
+            sendQueuedReports(buffer);
+            if (connection.getPendingBytes() >= MAX_PENDING_BYTES) {
+                skipReport(session);
+                return;
+            }
+            queuedStartOffset = offset;
+        }
+        queuedEndOffset = offset + length;
+    }
+
+    void sendQueuedReports(DirectBuffer buffer) {
+        if (queuedEndOffset != NOTHING_QUEUED) {
+            connection.appendFrames(buffer, queuedStartOffset, queuedEndOffset - queuedStartOffset);
+            queuedEndOffset = NOTHING_QUEUED;
         }
     }
 
@@ -168,7 +187,8 @@ final class ReportSender {
             return;
         }
         if (frame.getType() == ReportDecoder.TEMPLATE_ID) {
-            sendLiveReport(session, frame.getBuffer(), frame.getOffset(), frame.getLength());
+            queueLiveReport(session, frame.getBuffer(), frame.getOffset(), frame.getLength());
+            sendQueuedReports(frame.getBuffer());
         } else {
             sendLiveFrame(session, frame);
         }

@@ -1,5 +1,6 @@
 package com.wakefield.wex.partition;
 
+import com.wakefield.wex.protocol.ReportBatch;
 import com.wakefield.wex.partition.reports.LiveFrameCache;
 import com.wakefield.wex.partition.reports.SessionFrameEncoder;
 import com.wakefield.wex.protocol.Frame;
@@ -19,6 +20,7 @@ final class ReportSubscriptions implements PartitionState.Listener {
     private final MatchTimer matchTimer;
     private @Nullable PartitionState observedState;
     private LiveFrameCache cache = new LiveFrameCache(Long.MAX_VALUE);
+    private ReportSender[] liveSenders = {};
     private long entryPosition;
 
     ReportSubscriptions(Replica<PartitionState> replica, MatchTimer matchTimer) {
@@ -46,6 +48,13 @@ final class ReportSubscriptions implements PartitionState.Listener {
 
     void remove(int session, ReportSender sender) {
         sendersBySession.set(session, ArrayUtil.remove(sendersBySession.get(session), sender));
+    }
+
+    void setLive(ReportSender sender, boolean isLive) {
+        liveSenders = ArrayUtil.remove(liveSenders, sender);
+        if (isLive) {
+            liveSenders = ArrayUtil.add(liveSenders, sender);
+        }
     }
 
     /** Returns a frame that is valid until the next status. */
@@ -77,15 +86,24 @@ final class ReportSubscriptions implements PartitionState.Listener {
     }
 
     @Override
-    public void onReport(ReportDecoder report) {
-        matchTimer.onReport(report);
-        int session = report.session();
-        DirectBuffer buffer = report.buffer();
-        int offset = report.offset() - Frame.HEADER_LENGTH;
-        int length = Reports.getFrameLength(report);
-        cache.addFrame(entryPosition, session, buffer, offset, length);
-        for (ReportSender sender : sendersBySession.get(session)) {
-            sender.sendLiveReport(session, buffer, offset, length);
+    public void onReports(ReportBatch batch) {
+        matchTimer.onReports(batch);
+        cache.addReports(entryPosition, batch);
+        if (liveSenders.length == 0) {
+            return;
+        }
+        byte[] frames = batch.getFrames();
+        int offset = 0;
+        while (offset < batch.getLength()) {
+            int session = ReportBatch.getSession(frames, offset);
+            int length = ReportBatch.getFrameLength(frames, offset);
+            for (ReportSender sender : sendersBySession.get(session)) {
+                sender.queueLiveReport(session, batch.getBuffer(), offset, length);
+            }
+            offset += length;
+        }
+        for (ReportSender sender : liveSenders) {
+            sender.sendQueuedReports(batch.getBuffer());
         }
     }
 
@@ -107,7 +125,7 @@ final class ReportSubscriptions implements PartitionState.Listener {
     }
 
     private void publishFrame(int session, Frame frame) {
-        cache.addFrame(entryPosition, session, frame.getBuffer(), frame.getOffset(), frame.getLength());
+        cache.addFrame(entryPosition, session, frame);
         for (ReportSender sender : sendersBySession.get(session)) {
             sender.sendLiveFrame(session, frame);
         }

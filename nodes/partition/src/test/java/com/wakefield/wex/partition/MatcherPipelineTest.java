@@ -108,7 +108,8 @@ class MatcherPipelineTest {
     void shouldDeliverNothingAfterAnExceptionOnTheMatcherThread() {
         List<Runnable> tasks = new ArrayList<>();
         List<ReportType> delivered = new ArrayList<>();
-        try (MatcherPipeline pipeline = new MatcherPipeline(report -> delivered.add(report.reportType()), tasks::add)) {
+        ReportListener listener = report -> delivered.add(report.reportType());
+        try (MatcherPipeline pipeline = new MatcherPipeline(listener::onBatch, tasks::add)) {
             pipeline.applyEntry(createFirstEntry(), IGNORED_INPUTS);
             pipeline.getEngine().setBookListener(createListenerThatFailsOnce());
             LogRecord entry = createEntry(List.of(encodeOrder(Side.BUY, 1), encodeOrder(Side.SELL, 1)));
@@ -126,7 +127,8 @@ class MatcherPipelineTest {
     void shouldDeliverNothingAfterAnExceptionDuringADrain() {
         List<Runnable> tasks = new ArrayList<>();
         List<ReportType> delivered = new ArrayList<>();
-        try (MatcherPipeline pipeline = new MatcherPipeline(report -> delivered.add(report.reportType()), tasks::add)) {
+        ReportListener listener = report -> delivered.add(report.reportType());
+        try (MatcherPipeline pipeline = new MatcherPipeline(listener::onBatch, tasks::add)) {
             pipeline.applyEntry(createFirstEntry(), IGNORED_INPUTS);
             pipeline.getEngine().setBookListener(createListenerThatFailsOnce());
             LogRecord entry = createEntry(List.of(encodeOrder(Side.BUY, 1)));
@@ -147,7 +149,7 @@ class MatcherPipelineTest {
             delivered.add(report.reportType());
             throw failure;
         };
-        try (MatcherPipeline pipeline = new MatcherPipeline(listener, Runnable::run)) {
+        try (MatcherPipeline pipeline = new MatcherPipeline(listener::onBatch, Runnable::run)) {
             pipeline.applyEntry(createFirstEntry(), IGNORED_INPUTS);
             LogRecord entry = createEntry(List.of(encodeOrder(Side.BUY, 1)));
             pipeline.offerEntry(entry);

@@ -1,5 +1,6 @@
 package com.wakefield.wex.partition;
 
+import static java.util.Objects.requireNonNull;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,8 +28,7 @@ class SessionReportsTest {
     private final List<LogRecord> records = new ArrayList<>();
     private final OpenBlocks openBlocks = new OpenBlocks();
     private final ReportEncoder encoder = new ReportEncoder();
-    private final ReportDecoder report =
-            new Frame().wrap(Frame.allocate(encoder), 0).decode(new ReportDecoder());
+    private final byte[] reportFrame = requireNonNull(Frame.allocate(encoder).byteArray());
 
     @ParameterizedTest
     @CsvSource({"1, 70", "128, 70", "129, 69", "4097, 38", "8960, 1"})
@@ -38,7 +38,7 @@ class SessionReportsTest {
         for (int sequence = 1; sequence <= REPORT_COUNT; sequence++) {
             for (int index = 0; index < sessions.size(); index++) {
                 encoder.session(index + 1).reportSequence(sequence);
-                if (openBlocks.addReport(index + 1, report)) {
+                if (openBlocks.addReport(index + 1, reportFrame, 0)) {
                     sessions.get(index).addSealedBlock(openBlocks.sealBlock(index + 1, this::appendRecord));
                 }
             }
@@ -76,7 +76,7 @@ class SessionReportsTest {
             byte[] frame = new byte[Reports.MAX_FRAME_LENGTH];
             random.nextBytes(frame);
             Frame.encode(encoder, new UnsafeBuffer(frame), 0, Attributes.MAX_REPORT_LENGTH);
-            openBlocks.addReport(1, Reports.decodeFrame(frame));
+            openBlocks.addReport(1, frame, 0);
             frames.add(frame);
         }
         openBlocks.sealBlock(1, this::appendRecord);

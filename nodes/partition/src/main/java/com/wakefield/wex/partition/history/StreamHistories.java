@@ -58,9 +58,14 @@ public final class StreamHistories {
         }
     }
 
+    /** Returns false if the next report of {@code session} may add a segment. */
+    public boolean isCurrent(int session) {
+        return currentSessions.get(session);
+    }
+
     /** Returns how many segments {@code report} has added to its stream. */
     public int recordReport(ReportDecoder report) {
-        return currentSessions.get(report.session()) ? 0 : addSegments(report);
+        return isCurrent(report.session()) ? 0 : addSegments(report);
     }
 
     /**

@@ -1,5 +1,6 @@
 package com.wakefield.wex.partition.pipeline;
 
+import java.util.function.Consumer;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
@@ -36,9 +37,9 @@ public final class MatcherPipeline implements EntryPipeline, AutoCloseable {
     /** About 800 orders, or 0.3 ms. That keeps the matcher busy, and bounds the wait of a reader of the engine. */
     private static final int MAX_PENDING_LENGTH = 16 * 1024;
 
-    private final ReportListener listener;
+    private final Consumer<ReportBatch> listener;
     private final @Nullable Executor executor;
-    private final MatchingEngine engine = new MatchingEngine(new EngineListener());
+    private final MatchingEngine engine = MatchingEngine.createWithBatchListener(this::onBatch);
     private final PipelineSlot[] slots;
     private final Runnable matchTask = this::matchAcceptedEntries;
     private final ReportBatch batch = new ReportBatch();
@@ -54,7 +55,7 @@ public final class MatcherPipeline implements EntryPipeline, AutoCloseable {
     private int pendingWork;
 
     /** Without an {@code executor}, the pipeline accepts no entry. {@code listener} always runs on the event loop. */
-    public MatcherPipeline(ReportListener listener, @Nullable Executor executor) {
+    public MatcherPipeline(Consumer<ReportBatch> listener, @Nullable Executor executor) {
         this.listener = listener;
         this.executor = executor;
         this.slots = new PipelineSlot[executor == null ? 0 : SLOT_COUNT];
@@ -175,19 +176,11 @@ public final class MatcherPipeline implements EntryPipeline, AutoCloseable {
         return slots[(int) (count % SLOT_COUNT)];
     }
 
-    private final class EngineListener implements ReportListener {
-        @Override
-        public void onReport(ReportDecoder report) {
-            listener.onReport(report);
-        }
-
-        @Override
-        public void onBatch(ReportBatch reports) {
-            if (matchingSlot == null) {
-                listener.onBatch(reports);
-            } else {
-                matchingSlot.storeReports(reports);
-            }
+    private void onBatch(ReportBatch reports) {
+        if (matchingSlot == null) {
+            listener.accept(reports);
+        } else {
+            matchingSlot.storeReports(reports);
         }
     }
 }

@@ -1,5 +1,6 @@
 package com.wakefield.wex.partition.pipeline;
 
+import java.util.function.Consumer;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
@@ -60,11 +61,11 @@ final class PipelineSlot {
     }
 
     /** Passes the reports, through the reusable {@code batch}, and then the inputs other than orders. */
-    void deliverResults(ReportBatch batch, ReportListener listener, InputHandler controlInputListener) {
+    void deliverResults(ReportBatch batch, Consumer<ReportBatch> listener, InputHandler controlInputListener) {
         for (int index = 0; index < batchLengths.size(); index++) {
             batch.setLength(batchLengths.getInt(index));
             chunks.get(index).getBytes(0, batch.getFrames(), 0, batch.getLength());
-            listener.onBatch(batch);
+            listener.accept(batch);
         }
         while (chunks.size() > RETAINED_CHUNK_COUNT) {
             BufferUtil.free(chunks.remove(chunks.size() - 1));

@@ -1,5 +1,6 @@
 package com.wakefield.wex.partition.reports;
 
+import com.wakefield.wex.protocol.ReportBatch;
 import com.wakefield.wex.protocol.Frame;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -16,8 +17,13 @@ public final class LiveFrameCache {
     /** About 35,000 reports, which is several times what a gateway misses until it leaves a silent source. */
     private static final int MAX_CHUNK_COUNT = 64;
 
+    // A record is a position, a session, the length of its frames, and those.
     private static final int SESSION_OFFSET = Long.BYTES;
-    private static final int FRAME_OFFSET = SESSION_OFFSET + Integer.BYTES;
+    private static final int LENGTH_OFFSET = SESSION_OFFSET + Integer.BYTES;
+    private static final int FRAMES_OFFSET = LENGTH_OFFSET + Integer.BYTES;
+
+    /** The session of a record of reports, each of which names its own. */
+    private static final int REPORTS = -1;
 
     /** Receives a frame, which is valid during the call. */
     public interface FrameConsumer {
@@ -25,7 +31,8 @@ public final class LiveFrameCache {
     }
 
     private static final class Chunk {
-        private final UnsafeBuffer buffer = new UnsafeBuffer(new byte[CHUNK_LENGTH]);
+        private final byte[] array = new byte[CHUNK_LENGTH];
+        private final UnsafeBuffer buffer = new UnsafeBuffer(array);
         private int length;
         private long lastPosition;
     }
@@ -43,20 +50,18 @@ public final class LiveFrameCache {
         chunks.add(newestChunk);
     }
 
-    public void addFrame(long position, int session, DirectBuffer source, int offset, int length) {
-        if (newestChunk.length + FRAME_OFFSET + length > CHUNK_LENGTH) {
-            startChunk();
+    public void addFrame(long position, int session, Frame frame) {
+        addRecord(position, session, frame.getBuffer(), frame.getOffset(), frame.getLength());
+        setLastPosition(session, position);
+    }
+
+    public void addReports(long position, ReportBatch batch) {
+        byte[] frames = batch.getFrames();
+        int length = batch.getLength();
+        addRecord(position, REPORTS, batch.getBuffer(), 0, length);
+        for (int offset = 0; offset < length; offset += ReportBatch.getFrameLength(frames, offset)) {
+            setLastPosition(ReportBatch.getSession(frames, offset), position);
         }
-        Chunk chunk = newestChunk;
-        chunk.buffer.putLong(chunk.length, position);
-        chunk.buffer.putInt(chunk.length + SESSION_OFFSET, session);
-        chunk.buffer.putBytes(chunk.length + FRAME_OFFSET, source, offset, length);
-        chunk.length += FRAME_OFFSET + length;
-        chunk.lastPosition = position;
-        if (session >= lastPositionsBySession.length) {
-            lastPositionsBySession = Arrays.copyOf(lastPositionsBySession, 2 * session + 1);
-        }
-        lastPositionsBySession[session] = position;
     }
 
     /** Returns whether the cache has every frame from {@code position} on. */
@@ -74,14 +79,38 @@ public final class LiveFrameCache {
     public void forEachFrameFrom(long position, FrameConsumer consumer) {
         Frame frame = new Frame();
         for (Chunk chunk : chunks) {
-            int endOffset = chunk.lastPosition < position ? 0 : chunk.length;
-            for (int offset = 0; offset < endOffset; offset += FRAME_OFFSET + frame.getLength()) {
-                frame.wrap(chunk.buffer, offset + FRAME_OFFSET);
-                if (chunk.buffer.getLong(offset) >= position) {
-                    consumer.accept(chunk.buffer.getInt(offset + SESSION_OFFSET), frame);
+            int offset = chunk.lastPosition < position ? chunk.length : 0;
+            while (offset < chunk.length) {
+                int session = chunk.buffer.getInt(offset + SESSION_OFFSET);
+                int endOffset = offset + FRAMES_OFFSET + chunk.buffer.getInt(offset + LENGTH_OFFSET);
+                offset = chunk.buffer.getLong(offset) < position ? endOffset : offset + FRAMES_OFFSET;
+                for (; offset < endOffset; offset += ReportBatch.getFrameLength(chunk.array, offset)) {
+                    consumer.accept(
+                            session == REPORTS ? ReportBatch.getSession(chunk.array, offset) : session,
+                            frame.wrap(chunk.buffer, offset));
                 }
             }
         }
+    }
+
+    private void addRecord(long position, int session, DirectBuffer frames, int offset, int length) {
+        if (newestChunk.length + FRAMES_OFFSET + length > CHUNK_LENGTH) {
+            startChunk();
+        }
+        Chunk chunk = newestChunk;
+        chunk.buffer.putLong(chunk.length, position);
+        chunk.buffer.putInt(chunk.length + SESSION_OFFSET, session);
+        chunk.buffer.putInt(chunk.length + LENGTH_OFFSET, length);
+        chunk.buffer.putBytes(chunk.length + FRAMES_OFFSET, frames, offset, length);
+        chunk.length += FRAMES_OFFSET + length;
+        chunk.lastPosition = position;
+    }
+
+    private void setLastPosition(int session, long position) {
+        if (session >= lastPositionsBySession.length) {
+            lastPositionsBySession = Arrays.copyOf(lastPositionsBySession, 2 * session + 1);
+        }
+        lastPositionsBySession[session] = position;
     }
 
     private void startChunk() {

@@ -26,6 +26,8 @@ public final class TradeLog {
     public static final long NOT_RECORDED = -1;
 
     private static final int FIRST_RECORDED_ENTRY_VERSION = 4;
+    private static final int FILLED = ReportType.FILLED.value();
+    private static final int BROKEN = ReportType.BROKEN.value();
 
     // The array has the fields of the block's last report, or zeros, and then the block.
     private static final int BLOCK_OFFSET = ReportDecoder.BLOCK_LENGTH;
@@ -44,13 +46,18 @@ public final class TradeLog {
         }
     }
 
-    /** Ignores a report that is not about a trade. */
-    public void recordReport(ReportDecoder report, OutputAppender output) {
-        if (!isRecorded(report) || reportCount == NOT_RECORDED) {
+    /** Returns whether reports whose type has the wire value {@code reportType} are about a trade. */
+    public static boolean isTradeReport(int reportType) {
+        return reportType == FILLED || reportType == BROKEN;
+    }
+
+    /** Adds the report whose frame is at {@code frameOffset}, which must be about a trade. */
+    public void recordReport(byte[] frames, int frameOffset, OutputAppender output) {
+        if (reportCount == NOT_RECORDED) {
             return;
         }
         reportCount++;
-        endOffset += ReportBlock.encodeReport(report, array, 0, endOffset);
+        endOffset += ReportBlock.encodeReport(frames, frameOffset, array, 0, endOffset);
         if (array.length - endOffset < ReportBlock.MAX_REPORT_LENGTH) {
             blockPositions.addLong(output.append(buffer, BLOCK_OFFSET, endOffset - BLOCK_OFFSET));
             Arrays.fill(array, 0, BLOCK_OFFSET, (byte) 0);
@@ -110,9 +117,5 @@ public final class TradeLog {
 
     byte[] copyOpenBlock() {
         return Arrays.copyOfRange(array, BLOCK_OFFSET, endOffset);
-    }
-
-    private static boolean isRecorded(ReportDecoder report) {
-        return report.reportType() == ReportType.FILLED || report.reportType() == ReportType.BROKEN;
     }
 }
