@@ -93,6 +93,11 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
         return new MatchingEngine(new ReportWriter(listener));
     }
 
+    /** Creates an engine that only numbers its reports. Its state and book events are those of any other. */
+    public static MatchingEngine createWithoutReports() {
+        return new MatchingEngine(new ReportWriter(null));
+    }
+
     /**
      * Applies one input and passes its reports to the listener.
      *

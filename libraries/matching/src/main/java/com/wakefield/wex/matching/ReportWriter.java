@@ -1,5 +1,9 @@
 package com.wakefield.wex.matching;
 
+import static org.agrona.UnsafeApi.putShort;
+import static org.agrona.UnsafeApi.putLong;
+import static org.agrona.UnsafeApi.putInt;
+import static java.util.Objects.requireNonNull;
 import java.util.function.Consumer;
 import com.wakefield.wex.matching.book.Book;
 import com.wakefield.wex.matching.book.Order;
@@ -27,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * it. The processor cannot forward those, and would wait for every earlier store, cache misses in the books included.
  *
  * <p>Fields are stored directly, at the offsets that SBE generates, because the generated encoder reloads and
- * bounds-checks its buffer for each one.
+ * bounds-checks its buffer for each one. A null check of the array tells the compiler that they cannot alias native
+ * memory or fields.
  */
 public final class ReportWriter {
     /** The address of no order. */
@@ -36,16 +41,26 @@ public final class ReportWriter {
     private static final long ARRAY_OFFSET = UnsafeApi.arrayBaseOffset(byte[].class);
     private static final int FRAME_HEADER = Frame.encodeHeader(ReportEncoder.TEMPLATE_ID, Reports.MIN_FRAME_LENGTH);
 
+    // The four enumerations start the block, and are stored as one integer of codes.
+    private static final int TYPE_SHIFT = ReportEncoder.reportTypeEncodingOffset() * Byte.SIZE;
+    private static final int SIDE_SHIFT = ReportEncoder.sideEncodingOffset() * Byte.SIZE;
+    private static final int REASON_SHIFT = ReportEncoder.reasonEncodingOffset() * Byte.SIZE;
+    private static final int LIQUIDITY_SHIFT = ReportEncoder.liquidityEncodingOffset() * Byte.SIZE;
+    private static final int ACCEPTED = toCode(ReportType.ACCEPTED);
+    private static final int REPLACED = toCode(ReportType.REPLACED);
+    private static final int CANCELED = toCode(ReportType.CANCELED);
+    private static final int FILLED = toCode(ReportType.FILLED);
+
     private final ReportBatch batch = new ReportBatch();
     private final byte[] frames = batch.getFrames();
-    private final Consumer<ReportBatch> listener;
+    private final @Nullable Consumer<ReportBatch> listener;
     private int length;
     private int partition;
     private long timestampNs;
     private long requestId;
     private int queuedUs;
 
-    public ReportWriter(Consumer<ReportBatch> listener) {
+    public ReportWriter(@Nullable Consumer<ReportBatch> listener) {
         this.listener = listener;
     }
 
@@ -69,27 +84,30 @@ public final class ReportWriter {
 
     /** Passes the encoded reports to the listener. */
     void flush() {
-        if (length > 0) {
+        if (listener != null && length > 0) {
             batch.setLength(length);
             listener.accept(batch);
-            length = 0;
         }
+        length = 0;
     }
 
     void reportAccepted(Session session, long book, long order, int price) {
-        encodeEvent(startReport(ReportType.ACCEPTED, session), book, order, Order.getOpenQuantity(order), price);
+        if (!skipReport(session)) {
+            encodeEvent(ACCEPTED, session, book, order, Order.getOpenQuantity(order), price);
+        }
     }
 
     void reportReplaced(Session session, long book, long order, int quantity, int price, long previousOrderId) {
-        long block = startReport(ReportType.REPLACED, session);
-        encodeEvent(block, book, order, quantity, price);
-        putLong(block + ReportEncoder.previousOrderIdEncodingOffset(), previousOrderId);
+        if (!skipReport(session)) {
+            long block = encodeEvent(REPLACED, session, book, order, quantity, price);
+            putLong(frames, block + ReportEncoder.previousOrderIdEncodingOffset(), previousOrderId);
+        }
     }
 
     void reportCanceled(Session session, long book, long order, int quantity, int price, Reason reason) {
-        long block = startReport(ReportType.CANCELED, session);
-        encodeEvent(block, book, order, quantity, price);
-        putByte(block + ReportEncoder.reasonEncodingOffset(), reason.value());
+        if (!skipReport(session)) {
+            encodeEvent(CANCELED | toCode(reason), session, book, order, quantity, price);
+        }
     }
 
     void reportFilled(
@@ -101,27 +119,27 @@ public final class ReportWriter {
             long matchId,
             Liquidity liquidity,
             Session contraSession) {
-        long block = startReport(ReportType.FILLED, session);
-        encodeEvent(block, book, order, quantity, price);
-        putLong(block + ReportEncoder.matchIdEncodingOffset(), matchId);
-        putByte(block + ReportEncoder.liquidityEncodingOffset(), liquidity.value());
-        appendAttributes(block, contraSession.contraAttribute, ARRAY_OFFSET, contraSession.contraAttributeLength);
+        if (!skipReport(session)) {
+            long block = encodeEvent(FILLED | liquidity.value() << LIQUIDITY_SHIFT, session, book, order, quantity, price);
+            putLong(frames, block + ReportEncoder.matchIdEncodingOffset(), matchId);
+            appendAttributes(block, contraSession.contraAttribute, ARRAY_OFFSET, contraSession.contraAttributeLength);
+        }
     }
 
     /** Reports the break of {@code fill}, with the present state of its order unless {@code openOrder} is none. */
     public void reportBroken(Session session, long book, ReportDecoder fill, long openOrder) {
         boolean isOpen = openOrder != NO_ORDER;
-        long block = startReport(ReportType.BROKEN, session);
+        long block = startReport(
+                toCode(ReportType.BROKEN) | fill.sideRaw() << SIDE_SHIFT | fill.liquidityRaw() << LIQUIDITY_SHIFT, session);
         long orderId = isOpen ? Order.getOrderId(openOrder) : fill.orderId();
-        encodeOrder(block, fill.symbol(), orderId, fill.firstOrderId(), fill.sideRaw(), fill.quantity(), fill.price());
+        encodeOrder(block, fill.symbol(), orderId, fill.firstOrderId(), fill.quantity(), fill.price());
         encodeOutcome(
                 block,
                 Book.getSymbolSequence(book),
                 isOpen ? Order.getExchangeOrderId(openOrder) : fill.exchangeOrderId(),
                 isOpen ? Order.getOpenQuantity(openOrder) : 0);
-        putLong(block + ReportEncoder.previousOrderIdEncodingOffset(), fill.reportSequence());
-        putLong(block + ReportEncoder.matchIdEncodingOffset(), fill.matchId());
-        putByte(block + ReportEncoder.liquidityEncodingOffset(), fill.liquidityRaw());
+        putLong(frames, block + ReportEncoder.previousOrderIdEncodingOffset(), fill.reportSequence());
+        putLong(frames, block + ReportEncoder.matchIdEncodingOffset(), fill.matchId());
         byte[] attributes = Attributes.copyFrom(fill).toByteArray();
         appendAttributes(
                 block, Arrays.copyOf(attributes, attributes.length + Long.BYTES), ARRAY_OFFSET, attributes.length);
@@ -129,31 +147,25 @@ public final class ReportWriter {
 
     void reportMassCanceled(Session session, MassCancel massCancel) {
         beginAnswer(massCancel.requestId, massCancel.queuedUs);
-        long block = startReport(ReportType.MASS_CANCELED, session);
-        encodeOrder(block, massCancel.symbol, massCancel.orderId, 0, Side.NONE.value(), massCancel.canceledCount, 0);
+        Reason reason = massCancel.reason == Reason.MASS_CANCEL ? Reason.NONE : massCancel.reason;
+        long block = startReport(toCode(ReportType.MASS_CANCELED) | toCode(reason), session);
+        encodeOrder(block, massCancel.symbol, massCancel.orderId, 0, massCancel.canceledCount, 0);
         encodeOutcome(block, 0, 0, 0);
-        if (massCancel.reason != Reason.MASS_CANCEL) {
-            putByte(block + ReportEncoder.reasonEncodingOffset(), massCancel.reason.value());
-        }
     }
 
     void reportRecovery(Session session, long survivingSequence, int keptOrderCount) {
-        long block = startReport(ReportType.NOTICE, session);
-        encodeOrder(block, 0, 0, 0, Side.NONE.value(), 0, 0);
-        encodeOutcome(block, 0, 0, 0);
-        putByte(block + ReportEncoder.reasonEncodingOffset(), Reason.PARTITION_RECOVERED.value());
-        putLong(block + ReportEncoder.previousOrderIdEncodingOffset(), survivingSequence);
-        putInt(block + ReportEncoder.leavesQuantityEncodingOffset(), keptOrderCount);
+        long block = startReport(toCode(ReportType.NOTICE) | toCode(Reason.PARTITION_RECOVERED), session);
+        encodeOrder(block, 0, 0, 0, 0, 0);
+        encodeOutcome(block, 0, 0, keptOrderCount);
+        putLong(frames, block + ReportEncoder.previousOrderIdEncodingOffset(), survivingSequence);
     }
 
     /** Reports a request that had no effect on any book. */
     void reportRefused(Session session, Request request, ReportType type, Reason reason) {
         short side = RequestValidator.isValidSide(request.side) ? request.side : Side.NONE.value();
-        long block = startReport(type, session);
-        encodeOrder(
-                block, request.symbol, request.orderId, request.firstOrderId, side, request.quantity, request.price);
+        long block = startReport(toCode(type) | side << SIDE_SHIFT | toCode(reason), session);
+        encodeOrder(block, request.symbol, request.orderId, request.firstOrderId, request.quantity, request.price);
         encodeOutcome(block, 0, 0, 0);
-        putByte(block + ReportEncoder.reasonEncodingOffset(), reason.value());
         if (request.hasAttributes) {
             Attributes attributes = request.getAttributes();
             DirectBuffer source = attributes.getBuffer();
@@ -162,26 +174,34 @@ public final class ReportWriter {
         }
     }
 
+    /** Returns whether there is no listener, and then only counts a report of {@code session}. */
+    private boolean skipReport(Session session) {
+        if (listener != null) {
+            return false;
+        }
+        session.lastReportSequence++;
+        return true;
+    }
+
     /** Encodes the fields of every report, clears those that few use, and returns the block's offset in the array. */
-    private long startReport(ReportType type, Session session) {
+    private long startReport(int codes, Session session) {
         if (length > ReportBatch.MAX_FRAME_OFFSET) {
             flush();
         }
 
+        byte[] array = requireNonNull(frames);
         long block = ARRAY_OFFSET + length + Frame.HEADER_LENGTH;
         length += Reports.MIN_FRAME_LENGTH;
-        putInt(block - Frame.HEADER_LENGTH, FRAME_HEADER);
-        putByte(block + ReportEncoder.reportTypeEncodingOffset(), type.value());
-        putByte(block + ReportEncoder.reasonEncodingOffset(), 0);
-        putByte(block + ReportEncoder.liquidityEncodingOffset(), 0);
-        putInt(block + ReportEncoder.sessionEncodingOffset(), session.id);
-        putLong(block + ReportEncoder.reportSequenceEncodingOffset(), ++session.lastReportSequence);
-        putLong(block + ReportEncoder.requestIdEncodingOffset(), requestId);
-        putLong(block + ReportEncoder.previousOrderIdEncodingOffset(), 0);
-        putLong(block + ReportEncoder.matchIdEncodingOffset(), 0);
-        putLong(block + ReportEncoder.timestampNsEncodingOffset(), timestampNs);
-        putShort(block + ReportEncoder.queuedUsEncodingOffset(), queuedUs);
-        putShort(block + ReportEncoder.partitionEncodingOffset(), partition);
+        putInt(array, block - Frame.HEADER_LENGTH, FRAME_HEADER);
+        putInt(array, block, codes);
+        putInt(array, block + ReportEncoder.sessionEncodingOffset(), session.id);
+        putLong(array, block + ReportEncoder.reportSequenceEncodingOffset(), ++session.lastReportSequence);
+        putLong(array, block + ReportEncoder.requestIdEncodingOffset(), requestId);
+        putLong(array, block + ReportEncoder.previousOrderIdEncodingOffset(), 0);
+        putLong(array, block + ReportEncoder.matchIdEncodingOffset(), 0);
+        putLong(array, block + ReportEncoder.timestampNsEncodingOffset(), timestampNs);
+        putShort(array, block + ReportEncoder.queuedUsEncodingOffset(), (short) queuedUs);
+        putShort(array, block + ReportEncoder.partitionEncodingOffset(), (short) partition);
         beginAnswer(0, 0);
         return block;
     }
@@ -189,22 +209,16 @@ public final class ReportWriter {
     /** Lengthens the newest report. {@code array} is null for native memory. It is read in whole words. */
     private void appendAttributes(long block, byte @Nullable [] array, long address, int attributesLength) {
         for (int offset = 0; offset < attributesLength; offset += Long.BYTES) {
-            putLong(ARRAY_OFFSET + length + offset, UnsafeApi.getLong(array, address + offset));
+            putLong(frames, ARRAY_OFFSET + length + offset, UnsafeApi.getLong(array, address + offset));
         }
         length += attributesLength;
         long header = block - Frame.HEADER_LENGTH;
-        putInt(header, UnsafeApi.getInt(frames, header) + attributesLength);
+        putInt(frames, header, UnsafeApi.getInt(frames, header) + attributesLength);
     }
 
-    private void encodeEvent(long block, long book, long order, int quantity, int price) {
-        encodeOrder(
-                block,
-                Book.getSymbol(book),
-                Order.getOrderId(order),
-                Order.getFirstOrderId(order),
-                Order.getSide(order),
-                quantity,
-                price);
+    private long encodeEvent(int codes, Session session, long book, long order, int quantity, int price) {
+        long block = startReport(codes | Order.getSide(order) << SIDE_SHIFT, session);
+        encodeOrder(block, Book.getSymbol(book), Order.getOrderId(order), Order.getFirstOrderId(order), quantity, price);
         encodeOutcome(
                 block, Book.getSymbolSequence(book), Order.getExchangeOrderId(order), Order.getOpenQuantity(order));
         if (Order.hasExtension(order)) {
@@ -214,37 +228,30 @@ public final class ReportWriter {
                     OrderExtensions.getAttributesAddress(order),
                     OrderExtensions.getAttributesLength(order));
         }
+        return block;
     }
 
-    private void encodeOrder(
-            long block, long symbol, long orderId, long firstOrderId, short side, int quantity, int price) {
-        putLong(block + ReportEncoder.symbolEncodingOffset(), symbol);
-        putLong(block + ReportEncoder.orderIdEncodingOffset(), orderId);
-        putLong(block + ReportEncoder.firstOrderIdEncodingOffset(), firstOrderId);
-        putByte(block + ReportEncoder.sideEncodingOffset(), side);
-        putInt(block + ReportEncoder.quantityEncodingOffset(), quantity);
-        putInt(block + ReportEncoder.priceEncodingOffset(), price);
+    private void encodeOrder(long block, long symbol, long orderId, long firstOrderId, int quantity, int price) {
+        byte[] array = requireNonNull(frames);
+        putLong(array, block + ReportEncoder.symbolEncodingOffset(), symbol);
+        putLong(array, block + ReportEncoder.orderIdEncodingOffset(), orderId);
+        putLong(array, block + ReportEncoder.firstOrderIdEncodingOffset(), firstOrderId);
+        putInt(array, block + ReportEncoder.quantityEncodingOffset(), quantity);
+        putInt(array, block + ReportEncoder.priceEncodingOffset(), price);
     }
 
     private void encodeOutcome(long block, long symbolSequence, long exchangeOrderId, int leavesQuantity) {
-        putLong(block + ReportEncoder.symbolSequenceEncodingOffset(), symbolSequence);
-        putLong(block + ReportEncoder.exchangeOrderIdEncodingOffset(), exchangeOrderId);
-        putInt(block + ReportEncoder.leavesQuantityEncodingOffset(), leavesQuantity);
+        byte[] array = requireNonNull(frames);
+        putLong(array, block + ReportEncoder.symbolSequenceEncodingOffset(), symbolSequence);
+        putLong(array, block + ReportEncoder.exchangeOrderIdEncodingOffset(), exchangeOrderId);
+        putInt(array, block + ReportEncoder.leavesQuantityEncodingOffset(), leavesQuantity);
     }
 
-    private void putByte(long offset, int value) {
-        UnsafeApi.putByte(frames, offset, (byte) value);
+    private static int toCode(ReportType type) {
+        return type.value() << TYPE_SHIFT;
     }
 
-    private void putShort(long offset, int value) {
-        UnsafeApi.putShort(frames, offset, (short) value);
-    }
-
-    private void putInt(long offset, int value) {
-        UnsafeApi.putInt(frames, offset, value);
-    }
-
-    private void putLong(long offset, long value) {
-        UnsafeApi.putLong(frames, offset, value);
+    private static int toCode(Reason reason) {
+        return reason.value() << REASON_SHIFT;
     }
 }
