@@ -1,5 +1,6 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.protocol.packing.OrderUnpacker;
 import static java.util.Objects.requireNonNull;
 
 import com.wakefield.wex.matching.book.BookSide;
@@ -147,6 +148,32 @@ public final class Request {
         hasAttributes = attributesLength != 0;
         if (hasAttributes) {
             copyAttributes(frame, attributesLength);
+        }
+    }
+
+    /** Copies the order that {@code unpacker} has just read. */
+    void copyFrom(OrderUnpacker unpacker) {
+        session = unpacker.getSession();
+        loginNumber = unpacker.getLoginNumber();
+        queuedUs = unpacker.getQueuedUs();
+        isKnownDuplicate = unpacker.isKnownDuplicate();
+        isExpired = unpacker.isExpired();
+        highestSentOrderId = unpacker.getHighestSentOrderId();
+        requestId = unpacker.getRequestId();
+        orderId = unpacker.getOrderId();
+        firstOrderId = unpacker.getFirstOrderId();
+        symbol = unpacker.getSymbol();
+        price = unpacker.getPrice();
+        quantity = unpacker.getQuantity();
+        action = (short) unpacker.getAction();
+        side = (short) unpacker.getSide();
+        orderType = (short) unpacker.getOrderType();
+        timeInForce = (short) unpacker.getTimeInForce();
+        flags = (short) unpacker.getFlags();
+        firstLoginNumber = 0;
+        hasAttributes = unpacker.getAttributesLength() != 0;
+        if (hasAttributes) {
+            copyAttributes(unpacker.getAttributesBuffer(), unpacker.getAttributesLength());
         }
     }
 

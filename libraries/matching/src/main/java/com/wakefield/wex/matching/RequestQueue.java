@@ -1,5 +1,7 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.matching.book.OrderIndex;
+import com.wakefield.wex.matching.book.BookTable;
 import com.wakefield.wex.matching.prefetch.RequestPrefetcher;
 import com.wakefield.wex.matching.sweep.SweepMeter;
 import com.wakefield.wex.protocol.Frame;
@@ -60,41 +62,52 @@ public final class RequestQueue {
                 Frame.HEADER_LENGTH + blockLength, OrderInputDecoder.BLOCK_LENGTH - blockLength, (byte) 0);
         paddedInput.putBytes(0, input.getBuffer(), input.getOffset(), Frame.HEADER_LENGTH + blockLength);
         attributes.setAsPayload(paddedEncoder);
-        addRequest(paddedInput);
+        requests[requestCount].decode(paddedInput);
+        countRequest();
     }
 
     /** Adds each order of a {@code PackedOrdersInput}. */
     void addPacked(Frame input) {
         unpacker.wrap(input);
         while (unpacker.hasNextOrder()) {
-            addRequest(unpacker.readOrder());
+            unpacker.readFields();
+            requests[requestCount].copyFrom(unpacker);
+            countRequest();
         }
     }
 
     void flush() {
-        // In a loop of their own, the cache misses of many lookups overlap.
-        for (int index = 0; index < requestCount; index++) {
-            requests[index].listingIndex = state.bookTable.findListingIndex(requests[index].symbol);
+        if (requestCount > 0) {
+            // Growing the index only here keeps the buckets of the requests valid.
+            state.orderIndex.reserveCapacity(state.orderIndex.getOrderCount() + CAPACITY);
+            resolveRequests();
+            prefetcher.prefetchRequests(requests, requestCount);
+            applyRequests();
+            requestCount = 0;
         }
-        prefetcher.prefetchRequests(requests, requestCount);
-        for (int index = 0; index < requestCount; index++) {
-            applyRequest(requests[index]);
-        }
-        requestCount = 0;
         reports.flush();
     }
 
-    private void addRequest(UnsafeBuffer frame) {
-        if (requestCount == 0) {
-            // Growing the index only here keeps the buckets of the queued requests valid.
-            state.orderIndex.reserveCapacity(state.orderIndex.getOrderCount() + CAPACITY);
-        }
-        Request request = requests[requestCount++];
-        request.decode(frame);
-        // This overlaps with decoding. In applyRequest, its latency would follow a mispredicted branch.
-        request.bucket = state.orderIndex.getBucket(request.session, request.getIndexedOrderId());
-        if (requestCount == CAPACITY) {
+    private void countRequest() {
+        if (++requestCount == CAPACITY) {
             flush();
+        }
+    }
+
+    /** In a loop of their own, many lookups overlap. In applyRequest, they would follow a mispredicted branch. */
+    private void resolveRequests() {
+        BookTable bookTable = state.bookTable;
+        OrderIndex orderIndex = state.orderIndex;
+        for (int index = 0; index < requestCount; index++) {
+            Request request = requests[index];
+            request.listingIndex = bookTable.findListingIndex(request.symbol);
+            request.bucket = orderIndex.getBucket(request.session, request.getIndexedOrderId());
+        }
+    }
+
+    private void applyRequests() {
+        for (int index = 0; index < requestCount; index++) {
+            applyRequest(requests[index]);
         }
     }
 

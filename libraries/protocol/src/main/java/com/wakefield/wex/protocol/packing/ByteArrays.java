@@ -1,5 +1,8 @@
 package com.wakefield.wex.protocol.packing;
 
+import java.nio.ByteOrder;
+import org.agrona.UnsafeApi;
+import static org.agrona.BufferUtil.ARRAY_BASE_OFFSET;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.lang.invoke.MethodHandles;
@@ -13,6 +16,7 @@ final class ByteArrays {
     private static final VarHandle CHARS = MethodHandles.byteArrayViewVarHandle(char[].class, LITTLE_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, LITTLE_ENDIAN);
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
+    private static final boolean IS_LITTLE_ENDIAN = ByteOrder.nativeOrder().equals(LITTLE_ENDIAN);
 
     private ByteArrays() {}
 
@@ -26,6 +30,12 @@ final class ByteArrays {
 
     static long getLong(byte[] array, int offset) {
         return (long) LONGS.get(array, offset);
+    }
+
+    /** The caller must know that {@code array} has eight bytes from {@code offset}. */
+    static long getLongUnchecked(byte[] array, int offset) {
+        long word = UnsafeApi.getLong(array, ARRAY_BASE_OFFSET + offset);
+        return IS_LITTLE_ENDIAN ? word : Long.reverseBytes(word);
     }
 
     static void putByte(byte[] array, int offset, long value) {

@@ -2,7 +2,7 @@ package com.wakefield.wex.protocol.packing;
 
 import static com.wakefield.wex.protocol.packing.ByteArrays.getChar;
 import static com.wakefield.wex.protocol.packing.ByteArrays.getInt;
-import static com.wakefield.wex.protocol.packing.ByteArrays.getLong;
+import static com.wakefield.wex.protocol.packing.ByteArrays.getLongUnchecked;
 import static com.wakefield.wex.protocol.packing.ByteArrays.putByte;
 import static com.wakefield.wex.protocol.packing.ByteArrays.putChar;
 import static com.wakefield.wex.protocol.packing.ByteArrays.putInt;
@@ -34,15 +34,29 @@ public final class OrderUnpacker {
     private final UnsafeBuffer input = new UnsafeBuffer(new byte[0]);
     private final PackedAttributes packedAttributes = new PackedAttributes();
 
-    /** The last restored order, from which the next one differs. */
+    /** Always has the attributes of the last order, and after {@link #readOrder} also its other fields. */
     private final UnsafeBuffer order = Requests.allocateInput(new OrderInputEncoder());
 
     private final byte[] orderBytes = requireNonNull(order.byteArray());
     private byte[] inputBytes = new byte[0];
     private int offset;
+    private int endOffset;
 
-    /** The presence mask of the last restored order, or 0. */
+    // The last order, from which the next one differs.
+    private long header;
     private int mask;
+    private int action;
+    private int timeInForce;
+    private int session;
+    private int loginNumber;
+    private int queuedUs;
+    private long requestId;
+    private long latestId;
+    private long firstOrderId;
+    private long symbol;
+    private int price;
+    private int quantity;
+    private int attributesLength;
 
     /** Starts at the first order of {@code packedOrders}. */
     public void wrap(Frame packedOrders) {
@@ -53,17 +67,17 @@ public final class OrderUnpacker {
         packedOrders.getBuffer().getBytes(packedOrders.getOffset(), inputBytes, 0, length);
         input.wrap(inputBytes, 0, length);
         offset = Frame.HEADER_LENGTH;
+        endOffset = length;
         packedAttributes.clear();
-        putInt(orderBytes, PackedOrders.SESSION, 0);
-        putInt(orderBytes, PackedOrders.LOGIN_NUMBER, 0);
-        putChar(orderBytes, PackedOrders.QUEUED_US, 0);
-        putLong(orderBytes, PackedOrders.REQUEST_ID, 0);
-        putLong(orderBytes, PackedOrders.ORDER_ID, 0);
-        putLong(orderBytes, PackedOrders.HIGHEST_SENT_ORDER_ID, 0);
+        session = 0;
+        loginNumber = 0;
+        queuedUs = 0;
+        requestId = 0;
+        latestId = 0;
     }
 
     public boolean hasNextOrder() {
-        return offset < input.capacity();
+        return offset < endOffset;
     }
 
     /**
@@ -73,78 +87,165 @@ public final class OrderUnpacker {
      * @throws ProtocolException if the frame ends inside this order
      */
     public UnsafeBuffer readOrder() {
-        PackedOrders.checkLength(input, offset + PackedOrders.HEADER_LENGTH);
-        long header = getLong(inputBytes, offset);
-        offset += PackedOrders.HEADER_LENGTH;
-        long action = (header >>> PackedOrders.ACTION_SHIFT) & PackedOrders.ENUM_MASK;
-        int previousMask = mask;
-        mask = 0;
-        if (action == PackedOrders.EXTENDED_ACTION) {
-            mask = (char) getLong(inputBytes, offset);
-            offset += Character.BYTES;
-            action = mask & PackedOrders.ENUM_MASK;
-        }
-        readFields(header, action);
-        PackedOrders.checkLength(input, offset);
-        if ((mask | previousMask) != 0) {
-            readExtension();
-        }
+        readFields();
+        byte[] target = orderBytes;
+        putInt(
+                target,
+                0,
+                Frame.encodeHeader(OrderInputEncoder.TEMPLATE_ID, Requests.INPUT_FRAME_LENGTH + attributesLength));
+        putInt(target, PackedOrders.SESSION, session);
+        putInt(target, PackedOrders.LOGIN_NUMBER, loginNumber);
+        putChar(target, PackedOrders.QUEUED_US, queuedUs);
+        putLong(target, PackedOrders.REQUEST_ID, requestId);
+        putLong(target, PackedOrders.ORDER_ID, getOrderId());
+        putLong(target, PackedOrders.HIGHEST_SENT_ORDER_ID, getHighestSentOrderId());
+        putLong(target, PackedOrders.FIRST_ORDER_ID, firstOrderId);
+        putLong(target, PackedOrders.SYMBOL, symbol);
+        putInt(target, PackedOrders.PRICE, price);
+        putInt(target, PackedOrders.QUANTITY, quantity);
+        putByte(target, PackedOrders.ACTION, action);
+        putByte(target, PackedOrders.SIDE, getSide());
+        putByte(target, PackedOrders.ORDER_TYPE, getOrderType());
+        putByte(target, PackedOrders.TIME_IN_FORCE, timeInForce);
+        putByte(target, PackedOrders.FLAGS, getFlags());
+        putByte(target, PackedOrders.KNOWN_DUPLICATE, isKnownDuplicate() ? 1 : 0);
+        putByte(target, PackedOrders.EXPIRED, isExpired() ? 1 : 0);
         return order;
     }
 
-    /** With a mask of 0, this removes the previous order's attributes. */
-    private void readExtension() {
-        if ((mask & PackedOrders.TIME_IN_FORCE_BIT) != 0) {
-            PackedOrders.checkLength(input, offset + 1);
-            putByte(orderBytes, PackedOrders.TIME_IN_FORCE, inputBytes[offset++]);
+    /**
+     * Like {@link #readOrder}, but builds no frame. The getters then return the fields, and enumerations as their wire
+     * values.
+     */
+    public void readFields() {
+        byte[] source = requireNonNull(inputBytes);
+        int start = offset + PackedOrders.HEADER_LENGTH;
+        checkEndOffset(start);
+        long bits = getLongUnchecked(source, offset);
+        header = bits;
+        action = (int) (bits >>> PackedOrders.ACTION_SHIFT) & PackedOrders.ENUM_MASK;
+        timeInForce = (int) (bits >>> PackedOrders.TIME_IN_FORCE_SHIFT) & PackedOrders.ENUM_MASK;
+        mask = 0;
+        attributesLength = 0;
+        if (action == PackedOrders.EXTENDED_ACTION) {
+            mask = (char) getLongUnchecked(source, start);
+            start += Character.BYTES;
+            action = mask & PackedOrders.ENUM_MASK;
         }
-        int attributesLength = packedAttributes.unpack(
-                mask >>> PackedOrders.ATTRIBUTES_SHIFT, input, offset, order, Requests.INPUT_FRAME_LENGTH);
-        offset = packedAttributes.getEndOffset();
-        putInt(
-                orderBytes,
-                0,
-                Frame.encodeHeader(OrderInputEncoder.TEMPLATE_ID, Requests.INPUT_FRAME_LENGTH + attributesLength));
+        readIntegers(source, start, bits);
+        checkEndOffset(offset);
+        if (mask != 0) {
+            readExtension();
+        }
     }
 
-    private void readFields(long header, long action) {
-        byte[] source = inputBytes;
-        byte[] target = orderBytes;
-        long byteCounts = computeByteCounts(header);
+    public int getSession() {
+        return session;
+    }
+
+    public int getLoginNumber() {
+        return loginNumber;
+    }
+
+    public int getQueuedUs() {
+        return queuedUs;
+    }
+
+    public long getRequestId() {
+        return requestId;
+    }
+
+    public long getOrderId() {
+        return latestId & ~PackedOrders.getCancelMask(action);
+    }
+
+    public long getHighestSentOrderId() {
+        return latestId & PackedOrders.getCancelMask(action);
+    }
+
+    public long getFirstOrderId() {
+        return firstOrderId;
+    }
+
+    public long getSymbol() {
+        return symbol;
+    }
+
+    public int getPrice() {
+        return price;
+    }
+
+    public int getQuantity() {
+        return quantity;
+    }
+
+    public int getAction() {
+        return action;
+    }
+
+    public int getSide() {
+        return (int) (header >>> PackedOrders.SIDE_SHIFT) & PackedOrders.ENUM_MASK;
+    }
+
+    public int getOrderType() {
+        return (int) (header >>> PackedOrders.ORDER_TYPE_SHIFT) & PackedOrders.ENUM_MASK;
+    }
+
+    public int getTimeInForce() {
+        return timeInForce;
+    }
+
+    public int getFlags() {
+        return (int) (header >>> PackedOrders.FLAGS_SHIFT) & PackedOrders.FLAGS_MASK;
+    }
+
+    public int getAttributesLength() {
+        return attributesLength;
+    }
+
+    /** Returns a buffer that has the attributes from {@link Requests#INPUT_FRAME_LENGTH}. */
+    public UnsafeBuffer getAttributesBuffer() {
+        return order;
+    }
+
+    public boolean isKnownDuplicate() {
+        return (header & 1L << PackedOrders.KNOWN_DUPLICATE_SHIFT) != 0;
+    }
+
+    public boolean isExpired() {
+        return (header & 1L << PackedOrders.EXPIRED_SHIFT) != 0;
+    }
+
+    private void checkEndOffset(int minLength) {
+        if (endOffset < minLength) {
+            throw PackedOrders.createTruncationException(input, minLength);
+        }
+    }
+
+    private void readExtension() {
+        if ((mask & PackedOrders.TIME_IN_FORCE_BIT) != 0) {
+            checkEndOffset(offset + 1);
+            timeInForce = Byte.toUnsignedInt(inputBytes[offset++]);
+        }
+        attributesLength = packedAttributes.unpack(
+                mask >>> PackedOrders.ATTRIBUTES_SHIFT, input, offset, order, Requests.INPUT_FRAME_LENGTH);
+        offset = packedAttributes.getEndOffset();
+    }
+
+    private void readIntegers(byte[] source, int start, long codes) {
         // Byte i is the end of integer i, so no load waits for the lengths of the earlier integers.
-        long ends = byteCounts * 0x0101_0101_0101_0101L;
-        int start = offset;
-        long session = readInteger(source, start, header, 0);
-        long loginNumber = readInteger(source, start + getByte(ends, 0), header, 1);
-        long queuedUs = readInteger(source, start + getByte(ends, 1), header, 2);
-        long requestIdDelta = decodeZigzag(readInteger(source, start + getByte(ends, 2), header, 3));
-        long latestIdDelta = decodeZigzag(readInteger(source, start + getByte(ends, 3), header, 4));
-        long firstIdDelta = decodeZigzag(readInteger(source, start + getByte(ends, 4), header, 5));
-        putLong(target, PackedOrders.SYMBOL, readInteger(source, start + getByte(ends, 5), header, 6));
-        putInt(target, PackedOrders.PRICE, readInteger(source, start + getByte(ends, 6), header, 7));
-        putInt(target, PackedOrders.QUANTITY, readInteger(source, start + getByte(ends, 7), header, 8));
-        offset = start + getByte(ends, 7) + PackedOrders.getByteCount(getCode(header, 8));
-
-        putInt(target, PackedOrders.SESSION, getInt(target, PackedOrders.SESSION) ^ session);
-        putInt(target, PackedOrders.LOGIN_NUMBER, getInt(target, PackedOrders.LOGIN_NUMBER) ^ loginNumber);
-        putChar(target, PackedOrders.QUEUED_US, getChar(target, PackedOrders.QUEUED_US) ^ queuedUs);
-        putLong(target, PackedOrders.REQUEST_ID, getLong(target, PackedOrders.REQUEST_ID) + 1 + requestIdDelta);
-        long latestId = (getLong(target, PackedOrders.ORDER_ID) | getLong(target, PackedOrders.HIGHEST_SENT_ORDER_ID))
-                + latestIdDelta;
-        putLong(target, PackedOrders.ORDER_ID, latestId & ~PackedOrders.getCancelMask(action));
-        putLong(target, PackedOrders.HIGHEST_SENT_ORDER_ID, latestId & PackedOrders.getCancelMask(action));
-        putLong(target, PackedOrders.FIRST_ORDER_ID, (latestId & PackedOrders.getTargetMask(action)) + firstIdDelta);
-
-        putByte(target, PackedOrders.ACTION, action);
-        putByte(target, PackedOrders.SIDE, (header >>> PackedOrders.SIDE_SHIFT) & PackedOrders.ENUM_MASK);
-        putByte(target, PackedOrders.ORDER_TYPE, (header >>> PackedOrders.ORDER_TYPE_SHIFT) & PackedOrders.ENUM_MASK);
-        putByte(
-                target,
-                PackedOrders.TIME_IN_FORCE,
-                (header >>> PackedOrders.TIME_IN_FORCE_SHIFT) & PackedOrders.ENUM_MASK);
-        putByte(target, PackedOrders.FLAGS, (header >>> PackedOrders.FLAGS_SHIFT) & PackedOrders.FLAGS_MASK);
-        putByte(target, PackedOrders.KNOWN_DUPLICATE, (header >>> PackedOrders.KNOWN_DUPLICATE_SHIFT) & 1);
-        putByte(target, PackedOrders.EXPIRED, (header >>> PackedOrders.EXPIRED_SHIFT) & 1);
+        long ends = computeByteCounts(codes) * 0x0101_0101_0101_0101L;
+        session ^= (int) readInteger(source, start, codes, 0);
+        loginNumber ^= (int) readInteger(source, start + getByte(ends, 0), codes, 1);
+        queuedUs ^= (char) readInteger(source, start + getByte(ends, 1), codes, 2);
+        requestId += 1 + decodeZigzag(readInteger(source, start + getByte(ends, 2), codes, 3));
+        latestId += decodeZigzag(readInteger(source, start + getByte(ends, 3), codes, 4));
+        firstOrderId = (latestId & PackedOrders.getTargetMask(action))
+                + decodeZigzag(readInteger(source, start + getByte(ends, 4), codes, 5));
+        symbol = readInteger(source, start + getByte(ends, 5), codes, 6);
+        price = (int) readInteger(source, start + getByte(ends, 6), codes, 7);
+        quantity = (int) readInteger(source, start + getByte(ends, 7), codes, 8);
+        offset = start + getByte(ends, 7) + PackedOrders.getByteCount(getCode(codes, 8));
     }
 
     /** Returns {@link PackedOrders#getByteCount} of the first eight length codes, one in each byte. */
@@ -156,7 +257,7 @@ public final class OrderUnpacker {
     }
 
     private static long readInteger(byte[] source, int integerOffset, long header, int index) {
-        return getLong(source, integerOffset) & MASKS[getCode(header, index)];
+        return getLongUnchecked(source, integerOffset) & MASKS[getCode(header, index)];
     }
 
     private static int getCode(long header, int index) {

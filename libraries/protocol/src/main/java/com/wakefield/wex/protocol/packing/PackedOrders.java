@@ -96,7 +96,7 @@ public final class PackedOrders {
         return -(action >>> 1);
     }
 
-    private static ProtocolException createTruncationException(DirectBuffer frame, int minLength) {
+    static ProtocolException createTruncationException(DirectBuffer frame, int minLength) {
         return new ProtocolException(
                 "PackedOrdersInput has length " + frame.capacity() + ", expected at least " + minLength);
     }
