@@ -1,6 +1,5 @@
 package com.wakefield.wex.matching;
 
-import com.wakefield.wex.protocol.ReportBatch;
 import com.wakefield.wex.matching.auction.AuctionPricer;
 import com.wakefield.wex.matching.book.Level;
 import com.wakefield.wex.matching.book.Order;
@@ -16,6 +15,7 @@ import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.ProtocolException;
+import com.wakefield.wex.protocol.ReportBatch;
 import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.auction.AuctionRules;

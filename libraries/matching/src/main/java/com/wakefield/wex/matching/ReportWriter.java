@@ -1,16 +1,15 @@
 package com.wakefield.wex.matching;
 
-import static org.agrona.UnsafeApi.putShort;
-import static org.agrona.UnsafeApi.putLong;
-import static org.agrona.UnsafeApi.putInt;
 import static java.util.Objects.requireNonNull;
-import java.util.function.Consumer;
+import static org.agrona.UnsafeApi.putInt;
+import static org.agrona.UnsafeApi.putLong;
+import static org.agrona.UnsafeApi.putShort;
+
 import com.wakefield.wex.matching.book.Book;
 import com.wakefield.wex.matching.book.Order;
 import com.wakefield.wex.matching.book.OrderExtensions;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ReportBatch;
-import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.Reports;
 import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Liquidity;
@@ -20,6 +19,7 @@ import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.UnsafeApi;
 import org.jspecify.annotations.Nullable;
@@ -120,7 +120,8 @@ public final class ReportWriter {
             Liquidity liquidity,
             Session contraSession) {
         if (!skipReport(session)) {
-            long block = encodeEvent(FILLED | liquidity.value() << LIQUIDITY_SHIFT, session, book, order, quantity, price);
+            long block =
+                    encodeEvent(FILLED | liquidity.value() << LIQUIDITY_SHIFT, session, book, order, quantity, price);
             putLong(frames, block + ReportEncoder.matchIdEncodingOffset(), matchId);
             appendAttributes(block, contraSession.contraAttribute, ARRAY_OFFSET, contraSession.contraAttributeLength);
         }
@@ -130,7 +131,8 @@ public final class ReportWriter {
     public void reportBroken(Session session, long book, ReportDecoder fill, long openOrder) {
         boolean isOpen = openOrder != NO_ORDER;
         long block = startReport(
-                toCode(ReportType.BROKEN) | fill.sideRaw() << SIDE_SHIFT | fill.liquidityRaw() << LIQUIDITY_SHIFT, session);
+                toCode(ReportType.BROKEN) | fill.sideRaw() << SIDE_SHIFT | fill.liquidityRaw() << LIQUIDITY_SHIFT,
+                session);
         long orderId = isOpen ? Order.getOrderId(openOrder) : fill.orderId();
         encodeOrder(block, fill.symbol(), orderId, fill.firstOrderId(), fill.quantity(), fill.price());
         encodeOutcome(
@@ -218,7 +220,8 @@ public final class ReportWriter {
 
     private long encodeEvent(int codes, Session session, long book, long order, int quantity, int price) {
         long block = startReport(codes | Order.getSide(order) << SIDE_SHIFT, session);
-        encodeOrder(block, Book.getSymbol(book), Order.getOrderId(order), Order.getFirstOrderId(order), quantity, price);
+        encodeOrder(
+                block, Book.getSymbol(book), Order.getOrderId(order), Order.getFirstOrderId(order), quantity, price);
         encodeOutcome(
                 block, Book.getSymbolSequence(book), Order.getExchangeOrderId(order), Order.getOpenQuantity(order));
         if (Order.hasExtension(order)) {

@@ -1,6 +1,5 @@
 package com.wakefield.wex.matching;
 
-import com.wakefield.wex.protocol.packing.OrderUnpacker;
 import static java.util.Objects.requireNonNull;
 
 import com.wakefield.wex.matching.book.BookSide;
@@ -19,6 +18,7 @@ import com.wakefield.wex.protocol.codec.OrderType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.protocol.packing.OrderUnpacker;
 import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;

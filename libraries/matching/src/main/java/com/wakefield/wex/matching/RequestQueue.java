@@ -1,7 +1,7 @@
 package com.wakefield.wex.matching;
 
-import com.wakefield.wex.matching.book.OrderIndex;
 import com.wakefield.wex.matching.book.BookTable;
+import com.wakefield.wex.matching.book.OrderIndex;
 import com.wakefield.wex.matching.prefetch.RequestPrefetcher;
 import com.wakefield.wex.matching.sweep.SweepMeter;
 import com.wakefield.wex.protocol.Frame;

@@ -1,9 +1,9 @@
 package com.wakefield.wex.protocol;
 
-import com.wakefield.wex.protocol.codec.ReportDecoder;
-import static org.agrona.BufferUtil.ARRAY_BASE_OFFSET;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static org.agrona.BufferUtil.ARRAY_BASE_OFFSET;
 
+import com.wakefield.wex.protocol.codec.ReportDecoder;
 import java.nio.ByteOrder;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
@@ -138,7 +138,9 @@ public final class DeltaCodec {
         return zeroCounts + zeroCount + (zeroCount << (Byte.SIZE + index * 4));
     }
 
-    /** Stores {@code word} at {@code address}, and returns its zigzag-encoded difference from the one that was there. */
+    /**
+     * Stores {@code word} at {@code address}, and returns its zigzag-encoded difference from the one that was there.
+     */
     private static long replacePreviousWord(byte[] array, long address, long word) {
         long difference = word - UnsafeApi.getLong(array, address);
         UnsafeApi.putLong(array, address, word);

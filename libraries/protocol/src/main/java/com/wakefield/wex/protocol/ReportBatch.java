@@ -1,9 +1,9 @@
 package com.wakefield.wex.protocol;
 
-import org.agrona.DirectBuffer;
 import static org.agrona.BufferUtil.ARRAY_BASE_OFFSET;
 
 import com.wakefield.wex.protocol.codec.ReportDecoder;
+import org.agrona.DirectBuffer;
 import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
 

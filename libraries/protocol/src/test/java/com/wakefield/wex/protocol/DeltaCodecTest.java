@@ -1,10 +1,10 @@
 package com.wakefield.wex.protocol;
 
-import com.wakefield.wex.protocol.codec.ReportDecoder;
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;

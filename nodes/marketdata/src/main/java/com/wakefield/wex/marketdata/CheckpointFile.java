@@ -99,7 +99,7 @@ record CheckpointFile(ClusterDay day, int partition) {
     }
 
     private static MatchingEngine createEngine(int reservedOrderCount) {
-        MatchingEngine engine = new MatchingEngine(report -> {});
+        MatchingEngine engine = MatchingEngine.createWithoutReports();
         engine.reserveCapacity(reservedOrderCount);
         return engine;
     }

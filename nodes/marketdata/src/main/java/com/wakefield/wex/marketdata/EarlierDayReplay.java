@@ -24,7 +24,7 @@ public final class EarlierDayReplay {
     }
 
     private static CheckpointFile.Contents createStartContents() {
-        return new CheckpointFile.Contents(CheckpointFile.Header.START, new MatchingEngine(report -> {}));
+        return new CheckpointFile.Contents(CheckpointFile.Header.START, MatchingEngine.createWithoutReports());
     }
 
     private static boolean tryReplay(

@@ -32,7 +32,7 @@ final class InterimMatcher implements JournalFollower.Listener, AutoCloseable {
     private final FollowerOptions options;
     private final JournalFollower.Listener listener;
     private final Worker worker;
-    private final MatchingEngine engine = new MatchingEngine(report -> {});
+    private final MatchingEngine engine = MatchingEngine.createWithoutReports();
     private final SnapshotDownload download;
     private @Nullable JournalFollower follower;
     private long position;

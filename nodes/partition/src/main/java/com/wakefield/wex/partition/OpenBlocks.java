@@ -1,8 +1,8 @@
 package com.wakefield.wex.partition;
 
-import com.wakefield.wex.protocol.ReportBatch;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import com.wakefield.wex.protocol.ReportBatch;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.replication.log.OutputAppender;
 import java.io.DataInput;

@@ -1,11 +1,11 @@
 package com.wakefield.wex.partition;
 
-import com.wakefield.wex.protocol.ReportBatch;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.wakefield.wex.protocol.DeltaCodec;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.ReportBatch;
 import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.Reports;
 import com.wakefield.wex.protocol.attribute.AttributeDecoder;

@@ -1,14 +1,11 @@
 package com.wakefield.wex.partition;
 
-import com.wakefield.wex.protocol.ReportBatch;
 import com.wakefield.wex.partition.reports.LiveFrameCache;
 import com.wakefield.wex.partition.reports.SessionFrameEncoder;
 import com.wakefield.wex.protocol.Frame;
-import com.wakefield.wex.protocol.Reports;
-import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.ReportBatch;
 import com.wakefield.wex.protocol.history.StreamHistory;
 import com.wakefield.wex.replication.Replica;
-import org.agrona.DirectBuffer;
 import org.agrona.collections.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 

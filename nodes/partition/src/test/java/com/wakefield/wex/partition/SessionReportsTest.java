@@ -1,14 +1,13 @@
 package com.wakefield.wex.partition;
 
-import static java.util.Objects.requireNonNull;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.Reports;
 import com.wakefield.wex.protocol.attribute.Attributes;
-import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
 import java.util.ArrayList;
 import java.util.List;

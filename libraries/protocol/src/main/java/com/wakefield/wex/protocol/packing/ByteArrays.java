@@ -1,12 +1,12 @@
 package com.wakefield.wex.protocol.packing;
 
-import java.nio.ByteOrder;
-import org.agrona.UnsafeApi;
-import static org.agrona.BufferUtil.ARRAY_BASE_OFFSET;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static org.agrona.BufferUtil.ARRAY_BASE_OFFSET;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import org.agrona.UnsafeApi;
 
 /**
  * Little-endian access to byte arrays. An {@code UnsafeBuffer} may wrap native memory, so the compiler reloads its

@@ -1,7 +1,5 @@
 package com.wakefield.wex.protocol.packing;
 
-import static com.wakefield.wex.protocol.packing.ByteArrays.getChar;
-import static com.wakefield.wex.protocol.packing.ByteArrays.getInt;
 import static com.wakefield.wex.protocol.packing.ByteArrays.getLongUnchecked;
 import static com.wakefield.wex.protocol.packing.ByteArrays.putByte;
 import static com.wakefield.wex.protocol.packing.ByteArrays.putChar;

@@ -1,23 +1,21 @@
 package com.wakefield.wex.partition.pipeline;
 
-import java.util.function.Consumer;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.ReportBatch;
-import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.codec.AuctionStepInputDecoder;
 import com.wakefield.wex.protocol.codec.ContinueInputDecoder;
 import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.PackedOrdersInputDecoder;
-import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.TimerInputDecoder;
 import com.wakefield.wex.replication.EntryPipeline;
 import com.wakefield.wex.transport.FatalException;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,15 +1,14 @@
 package com.wakefield.wex.partition.pipeline;
 
-import java.util.function.Consumer;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.ReportBatch;
-import com.wakefield.wex.protocol.ReportListener;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.BufferUtil;
 import org.agrona.collections.IntArrayList;
 import org.agrona.concurrent.UnsafeBuffer;

@@ -1,7 +1,7 @@
 package com.wakefield.wex.partition.reports;
 
-import com.wakefield.wex.protocol.ReportBatch;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.ReportBatch;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import org.agrona.DirectBuffer;
