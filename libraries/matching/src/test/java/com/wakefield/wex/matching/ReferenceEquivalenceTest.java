@@ -210,6 +210,7 @@ class ReferenceEquivalenceTest {
             trades.onReport(report);
             ReportCopy.createRecorder(engineReports).onReport(report);
         });
+        private final MatchingEngine engineWithoutReports = MatchingEngine.createWithoutReports();
         private final BookMirror mirror = new BookMirror();
         private MatchingEngine restored = new MatchingEngine(ReportCopy.createRecorder(restoredReports));
 
@@ -222,6 +223,7 @@ class ReferenceEquivalenceTest {
             reference.onInput(timestampNs, input);
             engine.onInput(timestampNs, input);
             restored.onInput(timestampNs, input);
+            engineWithoutReports.onInput(timestampNs, input);
             assertThat(engineReports).isEqualTo(expectedReports).isEqualTo(restoredReports);
             assertThat(engine.hasUnfinishedMassCancel()).isEqualTo(reference.hasUnfinishedMassCancel());
             assertThat(restored.needsAuctionStep()).isEqualTo(reference.needsAuctionStep());
@@ -230,7 +232,7 @@ class ReferenceEquivalenceTest {
 
         void restoreFromSnapshot() throws IOException {
             byte[] snapshot = Snapshots.write(restored);
-            assertThat(snapshot).isEqualTo(Snapshots.write(engine));
+            assertThat(snapshot).isEqualTo(Snapshots.write(engine)).isEqualTo(Snapshots.write(engineWithoutReports));
             restored.close();
             restored = new MatchingEngine(ReportCopy.createRecorder(restoredReports));
             Snapshots.read(restored, snapshot);
@@ -277,6 +279,7 @@ class ReferenceEquivalenceTest {
         public void close() {
             engine.close();
             restored.close();
+            engineWithoutReports.close();
         }
     }
 }
