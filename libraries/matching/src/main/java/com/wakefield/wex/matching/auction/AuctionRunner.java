@@ -8,9 +8,13 @@ import com.wakefield.wex.matching.MarketState;
 import com.wakefield.wex.matching.MassCanceler;
 import com.wakefield.wex.matching.Matcher;
 import com.wakefield.wex.matching.OrderBook;
+import com.wakefield.wex.matching.Request;
 import com.wakefield.wex.matching.StatusControl;
 import com.wakefield.wex.matching.TradeExecutor;
 import com.wakefield.wex.matching.auction.RunningAuction.Phase;
+import com.wakefield.wex.matching.book.Book;
+import com.wakefield.wex.matching.book.BookSide;
+import com.wakefield.wex.matching.prefetch.SweepPrefetcher;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.auction.AuctionRules;
 import com.wakefield.wex.protocol.auction.AuctionType;
@@ -32,6 +36,8 @@ public final class AuctionRunner {
     private final AuctionPricer imbalancePricer;
     private final AuctionSide buys;
     private final AuctionSide sells;
+    private final SweepPrefetcher buyPrefetcher;
+    private final SweepPrefetcher sellPrefetcher;
 
     /** A snapshot has no state of the pricer, which then reads the same levels again. */
     private boolean isPricerStarted;
@@ -54,6 +60,8 @@ public final class AuctionRunner {
         imbalancePricer = new AuctionPricer(state);
         buys = new AuctionSide(state, Side.BUY);
         sells = new AuctionSide(state, Side.SELL);
+        buyPrefetcher = new SweepPrefetcher(state);
+        sellPrefetcher = new SweepPrefetcher(state);
     }
 
     public void runStep() {
@@ -97,7 +105,9 @@ public final class AuctionRunner {
         for (; count < maxCount && running.phase == Phase.PRICING; count++) {
             continuePricing(book);
         }
-        for (; count < maxCount && running.remainingQuantity > 0; count++) {
+        for (int tradeCount = 0; count < maxCount && running.remainingQuantity > 0; count++, tradeCount++) {
+            prefetchOrders(buyPrefetcher, Book.getSide(book.getAddress(), Request.BUY), tradeCount);
+            prefetchOrders(sellPrefetcher, Book.getSide(book.getAddress(), Request.SELL), tradeCount);
             executeTrade(book);
         }
         int handle = findWaitingOrder();
@@ -162,6 +172,13 @@ public final class AuctionRunner {
             schedule.removePendingAuction(book);
         }
         state.updateRestrictions(book);
+    }
+
+    /** An auction sweeps both sides. Only their displayed orders are prefetched. */
+    private void prefetchOrders(SweepPrefetcher prefetcher, long side, int tradeCount) {
+        if (prefetcher.isBatchDue(tradeCount) && BookSide.getBestKey(side) != BookSide.NO_KEY) {
+            prefetcher.prefetchOrders(side, state.levels.getFirstOrder(side), tradeCount, running.remainingQuantity);
+        }
     }
 
     private void executeTrade(OrderBook book) {

@@ -39,17 +39,21 @@ public final class SweepPrefetcher {
      *
      * @param missingQuantity the shares that the incoming order still needs
      */
-    public void prefetchOrders(long side, int handle, int visitedCount, int missingQuantity) {
-        if (visitedCount == MIN_VISITED_COUNT
-                || (visitedCount > MIN_VISITED_COUNT && visitedCount == prefetchedCount)) {
+    public void prefetchOrders(long side, int handle, int visitedCount, long missingQuantity) {
+        if (isBatchDue(visitedCount)) {
             int maxCount = Math.min(2 * visitedCount, MAX_BATCH_SIZE);
             prefetchedCount =
                     visitedCount + loadQueues(collectQueues(side, handle, maxCount, missingQuantity), maxCount);
         }
     }
 
+    public boolean isBatchDue(int visitedCount) {
+        return visitedCount == MIN_VISITED_COUNT
+                || (visitedCount > MIN_VISITED_COUNT && visitedCount == prefetchedCount);
+    }
+
     /** Fills {@link #handles} with {@code handle} and the first order of each further level that fits in the batch. */
-    private int collectQueues(long side, int handle, int maxCount, int missingQuantity) {
+    private int collectQueues(long side, int handle, int maxCount, long missingQuantity) {
         int key = BookSide.toKey(side, Order.getPrice(orders.getAddress(handle)));
         int levelCount = levels.loadBatch(side, key, maxCount);
         int orderCount = Level.getOrderCount(levels.getLevel(0));
