@@ -68,7 +68,7 @@ public final class DeltaCodec {
         for (int offset = 0; offset < messageLength; offset += Long.BYTES) {
             long word = UnsafeApi.getLong(messageArray, messageAddress + offset);
             long zigzag = replacePreviousWord(previousArray, ARRAY_BASE_OFFSET + offset, word);
-            long byteCount = Long.BYTES - countLeadingZeroBytes(zigzag);
+            long byteCount = (long) Long.BYTES - countLeadingZeroBytes(zigzag);
             UnsafeApi.putLong(encodedArray, address, zigzag);
             address += byteCount;
             prefix |= byteCount << (offset >>> 1);
@@ -147,7 +147,7 @@ public final class DeltaCodec {
         return (difference << 1) ^ (difference >> 63);
     }
 
-    private static long countLeadingZeroBytes(long word) {
+    private static int countLeadingZeroBytes(long word) {
         return Long.numberOfLeadingZeros(word) >>> 3;
     }
 
