@@ -164,7 +164,9 @@ final class RetryQueue {
     List<Withdrawal> resend(Connection connection, int loginNumber, long minCreationNs) {
         List<StoredRequest> unanswered = requests.copyFrom(Long.MIN_VALUE);
         Reason[] reasons = StaleOrders.findReasons(unanswered, firstUnsentRequestId, minCreationNs);
-        recordNextReplaceIds(unanswered);
+        if (hasPartialCancel(unanswered)) {
+            recordNextReplaceIds(unanswered);
+        }
         List<Withdrawal> withdrawals = new ArrayList<>();
         for (int index = 0; index < unanswered.size(); index++) {
             RequestDecoder request = unanswered.get(index).getRequest();
@@ -229,6 +231,15 @@ final class RetryQueue {
         }
         massCancelsByRequestId.remove(answer.requestId());
         return true;
+    }
+
+    private static boolean hasPartialCancel(List<StoredRequest> unanswered) {
+        for (StoredRequest stored : unanswered) {
+            if (isPartialCancel(stored.getRequest())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean isPartialCancel(RequestDecoder request) {

@@ -68,20 +68,21 @@ public final class StreamPositions {
     }
 
     void appendResumeMessages(Connection connection, IntUnaryOperator openingLoginNumbersByPartition) {
-        for (StreamPosition position : toList()) {
+        lastSequences.forEachLong((key, sequence) -> {
+            int session = (int) (key >> Integer.SIZE);
+            int partition = (int) key;
             connection
                     .append(new ResumeStreamEncoder())
-                    .lastReportSequence(position.lastReportSequence())
-                    .session(position.session())
-                    .partition(position.partition())
-                    .openingLoginNumber(openingLoginNumbersByPartition.applyAsInt(position.partition()));
-            byte[] history =
-                    getHistory(position.session(), position.partition()).encode();
+                    .lastReportSequence(sequence)
+                    .session(session)
+                    .partition(partition)
+                    .openingLoginNumber(openingLoginNumbersByPartition.applyAsInt(partition));
+            byte[] history = getHistory(session, partition).encode();
             connection
                     .append(new StreamSegmentsEncoder(), new UnsafeBuffer(history), 0, history.length)
-                    .session(position.session())
-                    .partition(position.partition());
-        }
+                    .session(session)
+                    .partition(partition);
+        });
     }
 
     public List<StreamPosition> toList() {

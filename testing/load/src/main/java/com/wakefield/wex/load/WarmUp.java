@@ -1,5 +1,6 @@
 package com.wakefield.wex.load;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -35,11 +36,15 @@ final class WarmUp {
 
     private static final long RECONNECTION_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(700);
 
+    /** Before each reconnection, so that the sessions have requests to resend. */
+    private static final long SILENCE_NS = MILLISECONDS.toNanos(50);
+
     private WarmUp() {}
 
     /** Takes a second, or up to 12 where cores are free. Temporary files go under {@code outputDirectory}. */
     static void run(Path outputDirectory, SenderSettings settings) throws IOException, InterruptedException {
         if (settings.spin()) {
+            ClassPreloader.initializeSocketExceptions();
             ClassPreloader.initializePackages(
                     Histogram.class, Symbols.class, EventLoop.class, TradingSession.class, SubscriberLoad.class);
         }
@@ -49,7 +54,9 @@ final class WarmUp {
                 "--profile=" + (settings.spin() ? "steady" : "surge"),
                 "--rate=200000",
                 "--seconds=" + (settings.spin() ? MAX_SECONDS : 1));
-        try (EchoGateway gateway = new EchoGateway((session, request) -> chooseAnswer(request))) {
+        AtomicBoolean isSilent = new AtomicBoolean();
+        try (EchoGateway gateway =
+                new EchoGateway((session, request) -> isSilent.get() ? null : chooseAnswer(request))) {
             ClusterConfig config = gateway.createConfig();
             Traffic traffic = new ProfileTraffic(config, options);
             List<SessionPlan> sessions = SessionPlan.planShard(config, options, traffic);
@@ -73,7 +80,10 @@ final class WarmUp {
                     senders.throwIfFailed();
                     // The cancels of a gateway's failure would otherwise wait for the first run of this code.
                     if (clock.getMonotonicNs() - startNs < RECONNECTION_DURATION_NS) {
+                        isSilent.set(true);
+                        clock.sleepUntil(clock.getMonotonicNs() + SILENCE_NS);
                         gateway.closeConnections();
+                        isSilent.set(false);
                     }
                     statistics.takeSample(clock.getMonotonicNs() - startNs);
                 };

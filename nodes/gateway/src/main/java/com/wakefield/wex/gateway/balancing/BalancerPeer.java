@@ -28,6 +28,7 @@ final class BalancerPeer implements ConnectionHandler {
     private final EventLoop loop;
     private final NodeConfig node;
     private final Credentials credentials;
+    private final String endpointText;
 
     /** The sessions that it has given to this gateway, and gets back once it has recovered. */
     private final BitSet borrowedSessions = new BitSet();
@@ -44,6 +45,7 @@ final class BalancerPeer implements ConnectionHandler {
         this.loop = loop;
         this.node = node;
         this.credentials = credentials;
+        this.endpointText = getEndpoint().toString();
     }
 
     NodeConfig getNode() {
@@ -52,6 +54,10 @@ final class BalancerPeer implements ConnectionHandler {
 
     Endpoint getEndpoint() {
         return node.getEndpoint(Service.ORDER);
+    }
+
+    boolean hasEndpoint(String text) {
+        return endpointText.equals(text);
     }
 
     GatewayLoad getLoad() {

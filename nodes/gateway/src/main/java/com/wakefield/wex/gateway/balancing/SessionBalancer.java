@@ -78,10 +78,12 @@ public final class SessionBalancer {
 
     /** Returns the name of the other gateway whose order port is {@code endpoint}. */
     public Optional<String> findPeerName(String endpoint) {
-        return peers.stream()
-                .filter(peer -> peer.getEndpoint().toString().equals(endpoint))
-                .map(peer -> peer.getNode().name())
-                .findAny();
+        for (BalancerPeer peer : peers) {
+            if (peer.hasEndpoint(endpoint)) {
+                return Optional.of(peer.getNode().name());
+            }
+        }
+        return Optional.empty();
     }
 
     /** Handles a message from the gateway {@code peerName}. */

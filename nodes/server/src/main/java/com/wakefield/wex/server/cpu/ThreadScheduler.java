@@ -30,7 +30,7 @@ public final class ThreadScheduler {
 
     /** Every thread waits for the VM thread at a safepoint. */
     private static final Set<String> ORDER_PATH_THREAD_NAMES =
-            Set.of("journal-writer", "matcher", "wake-up-timer", "VM Thread");
+            Set.of("journal-writer", "epoch-writer", "matcher", "wake-up-timer", "VM Thread");
 
     private static final int CURRENT_THREAD = 0;
     private static final int SCHED_OTHER = 0;

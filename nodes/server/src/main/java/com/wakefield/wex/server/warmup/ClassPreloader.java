@@ -1,5 +1,6 @@
 package com.wakefield.wex.server.warmup;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URISyntaxException;
@@ -26,13 +27,15 @@ public final class ClassPreloader {
     public static void initializePackages(Class<?>... anchors) {
         for (Class<?> anchor : anchors) {
             for (String name : listClassNames(anchor)) {
-                try {
-                    Class.forName(name, true, anchor.getClassLoader());
-                } catch (ClassNotFoundException | LinkageError e) {
-                    // A class with an optional dependency fails in the same way where it is used.
-                    LOG.debug("cannot initialize {}: {}", name, e.toString());
-                }
+                initializeClass(name, anchor.getClassLoader());
             }
+        }
+    }
+
+    /** The compiler discards the code that reads sockets if its exception handlers name a class that is not loaded. */
+    public static void initializeSocketExceptions() {
+        for (String name : List.of("java.net.ConnectException", "sun.net.ConnectionResetException")) {
+            initializeClass(name, null);
         }
     }
 
@@ -50,6 +53,14 @@ public final class ClassPreloader {
             throw new UncheckedIOException("cannot list the classes of " + anchor.getPackageName(), e);
         } catch (URISyntaxException e) {
             throw new IllegalStateException("the location of " + anchor.getName() + " is not a path", e);
+        }
+    }
+
+    private static void initializeClass(String name, @Nullable ClassLoader loader) {
+        try {
+            Class.forName(name, true, loader);
+        } catch (ClassNotFoundException | LinkageError e) {
+            LOG.debug("cannot initialize {}: {}", name, e.toString());
         }
     }
 

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the JVM compile the order path before the node starts. It runs a private one-partition exchange in this
- * process, on loopback sockets and temporary files, through bursts, overload, pauses, snapshots, handovers and
+ * process, on loopback sockets and temporary files, through bursts, overload, pauses, snapshots, logins, handovers and
  * failovers. Without it, the first surge and the first failover would each run in the interpreter. See
  * journal/warm-up.md.
  */
@@ -31,6 +31,9 @@ public final class OrderPathWarmUp {
 
     private static final int FAULT_CYCLE_COUNT = 2;
     private static final int REQUESTS_PER_FAULT = 4_000;
+
+    /** Enough for the several hundred logins after which their code is compiled. */
+    private static final int LOGIN_ROUND_COUNT = 2;
 
     /** Beyond the default deadline of an order, and below an election timeout. */
     private static final long MAX_PAUSE_NS = MILLISECONDS.toNanos(36);
@@ -126,6 +129,9 @@ public final class OrderPathWarmUp {
             nodes.restartGateway(cycle % 2);
             rounds.runRound(() -> runIterationWithFault(this::pauseAnyNode));
         }
+        for (int round = 0; round < LOGIN_ROUND_COUNT; round++) {
+            rounds.runRound(this::runIterationWithLogin);
+        }
         // A publisher's matcher has other listeners, for which the replica's should not be optimized.
         nodes.stopPublishers();
         rounds.runUntilCompiled(() -> runIteration(0), () -> clients.getReportCount() >= MIN_REPORT_COUNT);
@@ -137,6 +143,11 @@ public final class OrderPathWarmUp {
             nextFaultRequestCount = requestCount + REQUESTS_PER_FAULT;
             fault.run();
         }
+    }
+
+    private void runIterationWithLogin() {
+        runIteration(0);
+        clients.restartAnyClient();
     }
 
     private void runIteration(long maxWaitNs) {

@@ -5,5 +5,8 @@ interface WarmUpClients {
     /** Sends a few requests, and returns how many. */
     int sendBurst();
 
+    /** Replaces a client by one that resumes its session, with the answers in flight still to be replayed. */
+    default void restartAnyClient() {}
+
     long getReportCount();
 }

@@ -38,14 +38,17 @@ final class WarmUpTraffic implements WarmUpClients {
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<TradingSession> sessions = new ArrayList<>();
+    private final List<SessionOptions> sessionOptions = new ArrayList<>();
+    private final EventLoop loop;
     private final List<Listing> listings;
     private final @Nullable SentOrder[] recentOrders = new SentOrder[RECENT_ORDER_COUNT];
     private long orderId;
     private long reportCount;
 
-    private record SentOrder(TradingSession session, long firstOrderId, long symbol, int price) {}
+    private record SentOrder(int sessionIndex, long firstOrderId, long symbol, int price) {}
 
     WarmUpTraffic(EventLoop loop, ClusterConfig config) {
+        this.loop = loop;
         listings = config.listings();
         List<NodeConfig> gateways = config.getNodes(NodeKind.GATEWAY);
         for (Account account : config.getAccounts(AccessProtocol.NATIVE)) {
@@ -55,8 +58,8 @@ final class WarmUpTraffic implements WarmUpClients {
             // The sessions without a standby connection keep both gateways busy after a restart of either.
             List<Endpoint> endpoints = account.session() % 4 < 2 ? List.of(gateway) : List.of(gateway, standby);
             SessionOptions options = new SessionOptions(endpoints, account.credentials(), config.tradingDay());
-            sessions.add(
-                    new TradingSession(loop, options, report -> reportCount += report.symbolSequence() == 0 ? 0 : 1));
+            sessionOptions.add(options);
+            sessions.add(createSession(options));
         }
     }
 
@@ -78,6 +81,28 @@ final class WarmUpTraffic implements WarmUpClients {
         return count;
     }
 
+    @Override
+    public void restartAnyClient() {
+        int index = random.nextInt(sessions.size());
+        TradingSession previous = sessions.get(index);
+        if (previous.isCaughtUp()) {
+            SessionOptions options = sessionOptions.get(index);
+            previous.close();
+            sessions.set(
+                    index,
+                    createSession(new SessionOptions(
+                            options.gateways(),
+                            options.credentials(),
+                            options.tradingDay(),
+                            options.replayStart(),
+                            previous.getStreamPositions())));
+        }
+    }
+
+    private TradingSession createSession(SessionOptions options) {
+        return new TradingSession(loop, options, report -> reportCount += report.symbolSequence() == 0 ? 0 : 1);
+    }
+
     private void sendRequest(int orderIndex) {
         SentOrder order = recentOrders[orderIndex];
         int permille = random.nextInt(1_000);
@@ -87,15 +112,16 @@ final class WarmUpTraffic implements WarmUpClients {
             sendRareRequest(order, permille);
         } else if (permille < 170) {
             int price = order.price() + random.nextInt(-2, 3) * Prices.getTickSize(order.price());
-            order.session().replace(++orderId, order.firstOrderId(), order.symbol(), drawQuantity(), price);
+            sessions.get(order.sessionIndex()).replace(++orderId, order.firstOrderId(), order.symbol(), drawQuantity(), price);
         } else {
-            order.session().cancel(order.firstOrderId(), order.symbol());
+            sessions.get(order.sessionIndex()).cancel(order.firstOrderId(), order.symbol());
             recentOrders[orderIndex] = enterOrder();
         }
     }
 
     private SentOrder enterOrder() {
-        TradingSession session = sessions.get(random.nextInt(sessions.size()));
+        int sessionIndex = random.nextInt(sessions.size());
+        TradingSession session = sessions.get(sessionIndex);
         Listing listing = listings.get(random.nextInt(listings.size()));
         long symbol = Symbols.encode(listing.symbol());
         Side side = drawSide();
@@ -105,11 +131,11 @@ final class WarmUpTraffic implements WarmUpClients {
         TimeInForce timeInForce = level < -1 ? TimeInForce.IOC : TimeInForce.DAY;
         Attributes attributes = orderId % ATTRIBUTES_INTERVAL == 0 ? ATTRIBUTES : Attributes.NONE;
         session.enter(++orderId, symbol, side, drawQuantity(), price, timeInForce, OrderFlags.NONE, attributes);
-        return new SentOrder(session, orderId, symbol, price);
+        return new SentOrder(sessionIndex, orderId, symbol, price);
     }
 
     private void sendRareRequest(SentOrder order, int kind) {
-        TradingSession session = order.session();
+        TradingSession session = sessions.get(order.sessionIndex());
         switch (kind) {
             case 0 -> session.massCancel(++orderId, order.symbol());
             case 1 -> session.reduce(order.firstOrderId(), order.symbol(), drawQuantity());
