@@ -98,7 +98,7 @@ test=gateway.SlowMachineTest#shouldNotReturnToTheReportsOfASlowBackup \
   'preferred.getMachineDelayNs()' '0'
 test=gateway.SlowMachineTest#shouldNotMoveBetweenEquallyNoisyMachines \
   define_mutation move-after-one-slow-sample HealthMeter \
-  'minNs = Math.min(minNs, recentNs);' 'minNs = sampleNs;'
+  'minNs = Math.min(minNs, recentNs);' 'minNs = recentSamplesNs[(int) ((sampleCount - 1) % RECENT_SAMPLE_COUNT)];'
 test=gateway.SlowMachineTest#shouldMoveTheSessionsOfASlowGatewayWithoutRefusingAnOrder \
   define_mutation move-with-orders-in-flight GatewayConnector \
   'handler.awaitsAnswer() ? maxDelayNs : 0' '0'

@@ -138,7 +138,7 @@
 
   <sbe:message name="TransferRequest" id="182" sinceVersion="4"
     description="Asks a gateway to take sessions. The payload has a bit for each, least significant first.">
-    <field name="machineDelayNs" id="1" type="int64" description="The sender's lower bound."/>
+    <field name="moveThresholdNs" id="1" type="int64" description="The receiver's machine delay must be lower."/>
     <field name="requestsPerSecond" id="2" type="int64" description="The sender's."/>
     <field name="isReturn" id="3" type="BooleanType" description="The sessions came from the receiver."/>
   </sbe:message>

@@ -102,7 +102,7 @@ final class Handover {
         }
         Peer healthiest = findHealthiestSuccessor();
         if (healthiest != null
-                && healthMeter.isClearlySlowerThan(healthiest.getMachineDelayNs())
+                && healthiest.getMachineDelayNs() < healthMeter.getMoveThresholdNs()
                 && moveBackoff.tryStartAttempt(loop.getNowNs())) {
             start(index -> index == healthiest.getIndex(), healthMeter.describeMove(healthiest.getMachineDelayNs()));
         }
@@ -146,6 +146,7 @@ final class Handover {
             requested = false;
             election.electSuccessor(successor);
             if (move != null) {
+                healthMeter.onWorkMoved();
                 moveLog.recordMove("has handed over to ".concat(successor.toString()), move);
             }
         } else if (nowNs >= deadlineNs) {

@@ -145,7 +145,7 @@ final class Peer {
         return roundTripNs;
     }
 
-    /** Returns the {@link HealthMeter#getUpperBoundNs} of the last status. */
+    /** Returns the {@link HealthMeter#getExpectedDelayNs} of the last status. */
     long getMachineDelayNs() {
         return machineDelayNs;
     }

@@ -243,7 +243,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
                 .sentNs(loop.getNowNs())
                 .echoedNs(echoedNs)
                 .echoDelayNs(loop.getNowNs() - arrivalNs)
-                .machineDelayNs(handover.getHealthMeter().getUpperBoundNs())
+                .machineDelayNs(handover.getHealthMeter().getExpectedDelayNs())
                 .putGenerations(state.getGeneration(0), state.getGeneration(1), state.getGeneration(2));
         rollbackDetector.sendUnconfirmedEntry(connection);
         if (draining) {

@@ -1,6 +1,7 @@
 package com.wakefield.wex.gateway;
 
 import static com.wakefield.wex.gateway.TestExchange.DROP_COPY_SESSION;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +12,7 @@ import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.testsupport.RecordedMetrics;
 import com.wakefield.wex.testsupport.SimulatedNetwork;
+import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.EventRecorder.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +23,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -237,23 +240,76 @@ class SlowMachineTest {
         assertThat(moves).isEmpty();
     }
 
-    /** Each machine loses {@code pausedPercent} of its time, in pauses of 5 to 15 ms at random times. */
+    /**
+     * Each machine loses {@code pausedPercent} of its time, in pauses of 5 to 15 ms at random times, for ten minutes.
+     */
     @ParameterizedTest
-    @ValueSource(ints = {0, 3, 10, 30})
-    void shouldNotMoveBetweenEquallyNoisyMachines(int pausedPercent) {
-        RandomGenerator random = exchange.getSimulation().getRandom();
-        double meanRunNs = MILLISECONDS.toNanos(10) * (100.0 - pausedPercent) / pausedPercent;
-        for (NodeConfig node : pausedPercent == 0 ? List.<NodeConfig>of() : nodes) {
-            exchange.getProcess(node).startRepeatedPauses(() -> random.nextLong(PAUSE_NS / 3, PAUSE_NS), () ->
-                    (long) (meanRunNs * (0.1 + 0.9 * random.nextExponential())));
+    @CsvSource({"0, 0", "3, 0", "10, 0", "30, 0", "3, 1500", "10, 1500", "30, 1500"})
+    void shouldNotMoveBetweenEquallyNoisyMachines(int pausedPercent, int linkDelayUs) {
+        nodes.forEach(node -> setLinkDelayNs(node, MICROSECONDS.toNanos(linkDelayUs)));
+        if (pausedPercent > 0) {
+            nodes.forEach(node -> startRandomPauses(node, pausedPercent));
         }
 
-        for (int orderCount = 0; orderCount < 6_000; orderCount++) {
+        for (int orderCount = 0; orderCount < 30_000; orderCount++) {
             member.sendOrder();
             exchange.runForMs(20);
         }
 
         assertThat(moves).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"REPLICA, 0", "REPLICA, 1500", "GATEWAY, 0", "GATEWAY, 1500"})
+    void shouldLeaveTheNoisiestOfNoisyMachines(NodeKind kind, int linkDelayUs) {
+        NodeConfig noisiest = kind == NodeKind.REPLICA ? exchange.getPrimary(0) : exchange.getGateway(0);
+        for (NodeConfig node : nodes) {
+            setLinkDelayNs(node, MICROSECONDS.toNanos(linkDelayUs));
+            startRandomPauses(node, node.equals(noisiest) ? 25 : 3);
+        }
+
+        double initialShare = measureDelayedShare(4_000);
+        member.sendOrdersForMs(16_000);
+        member.takeAnswers();
+
+        assertThat(measureDelayedShare(10_000)).isLessThan(0.6 * initialShare);
+        assertThat(moves).singleElement().asString().startsWith(noisiest.name());
+    }
+
+    @Test
+    void shouldStopHandingOverIfTheRoleMakesEachMachineSlow() {
+        for (int checkCount = 0; checkCount < 4_000; checkCount++) {
+            SimulatedProcess primary = exchange.getProcess(exchange.getPrimary(0));
+            primary.pause();
+            exchange.runForMs(15);
+            primary.resume();
+            exchange.runForMs(15);
+        }
+
+        assertThat(moves).hasSize(2);
+    }
+
+    /** Returns the share of the orders that are refused, or take 3 ms longer than the fastest. */
+    private double measureDelayedShare(int durationMs) {
+        member.sendOrdersForMs(durationMs);
+        List<Answer> answers = member.takeAnswers();
+        long limitNs = answers.stream()
+                        .filter(Answer::isAccepted)
+                        .mapToLong(Answer::answerDelayNs)
+                        .sorted()
+                        .toArray()[answers.size() / 10]
+                + PAUSE_NS / 5;
+        return answers.stream()
+                        .filter(answer -> !answer.isAccepted() || answer.answerDelayNs() > limitNs)
+                        .count()
+                / (double) answers.size();
+    }
+
+    private void startRandomPauses(NodeConfig node, int pausedPercent) {
+        RandomGenerator random = exchange.getSimulation().getRandom();
+        double meanRunNs = MILLISECONDS.toNanos(10) * (100.0 - pausedPercent) / pausedPercent;
+        exchange.getProcess(node).startRepeatedPauses(() -> random.nextLong(PAUSE_NS / 3, PAUSE_NS), () ->
+                (long) (meanRunNs * (0.1 + 0.9 * random.nextExponential())));
     }
 
     private double countSourceChanges() {
@@ -279,8 +335,12 @@ class SlowMachineTest {
             exchange.getProcess(node).startRepeatedPauses(() -> PAUSE_NS, () -> PAUSE_NS);
             return;
         }
+        setLinkDelayNs(node, MILLISECONDS.toNanos(20));
+    }
+
+    private void setLinkDelayNs(NodeConfig node, long delayNs) {
         SimulatedNetwork network = exchange.getSimulation().getNetwork();
         Stream.concat(Stream.of("member"), nodes.stream().map(NodeConfig::host))
-                .forEach(host -> network.getLink(node.host(), host).setFixedDelayNs(MILLISECONDS.toNanos(20)));
+                .forEach(host -> network.getLink(node.host(), host).setFixedDelayNs(delayNs));
     }
 }

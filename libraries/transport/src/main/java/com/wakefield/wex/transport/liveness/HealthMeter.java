@@ -5,20 +5,23 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
+import java.util.Arrays;
 
 /**
  * Measures the delay that a node's machine adds to a message, so that nodes of one kind can be compared. Each check
- * interval yields one sample: the longest pause of the event loop, plus the lowest round trip to the node's peers.
+ * interval yields one sample: the longest pause of the event loop, plus the median round trip to the node's peers.
  * Neither includes queueing, so a busy node looks no worse than an idle one.
  *
- * <p>A node states an upper bound of its delay, and compares its own lower bound with that of others. Equal machines
- * therefore never differ clearly, however noisy they are. See journal/slow-machines.md.
+ * <p>A node states an upper bound of its delay, and compares its own lower bounds with that of others. Equal machines
+ * therefore never differ clearly, however noisy they are. A large difference shows within half a second, and a small
+ * one within seconds. See journal/slow-machines.md.
  */
 public final class HealthMeter {
     /** The upper bound of a node that has too few samples. */
     public static final long UNKNOWN_DELAY_NS = Integer.MAX_VALUE;
 
     private static final int RECENT_SAMPLE_COUNT = 8;
+    private static final int MAX_TICKS_PER_SAMPLE = 8;
 
     /** Pauses come at random, but the lowest of several round trips is steady, so fewer samples prove a change. */
     private static final int ROUND_TRIP_SAMPLE_COUNT = 3;
@@ -32,19 +35,33 @@ public final class HealthMeter {
     /** A smaller gain does not repay a move, which interrupts the work for about this long. */
     private static final long MIN_GAIN_NS = MILLISECONDS.toNanos(3);
 
+    /** A lasting difference repays a move from this size, plus a fifth of the other node's delay. */
+    private static final long MIN_LASTING_GAIN_NS = MILLISECONDS.toNanos(1);
+
+    /** Of the long-term mean, on each side. */
+    private static final int STANDARD_ERROR_COUNT = 3;
+
+    /** For this long after a node has given its work away, it assumes that the work made it slow. */
+    private static final long LOADED_DELAY_LIFETIME_NS = 10 * Timeouts.DEFAULTS.maxMoveIntervalNs();
+
     private final EventLoop loop;
     private final long tickIntervalNs;
     private final long[] recentSamplesNs = new long[RECENT_SAMPLE_COUNT];
     private final long[] recentRoundTripsNs = new long[ROUND_TRIP_SAMPLE_COUNT];
     private long sampleCount;
     private long meanNs;
-    private long lowerBoundNs;
+    private double variance;
+    private long recentMeanNs;
+    private long moveThresholdNs;
+    private long loadedDelayNs;
+    private long loadedDelayExpiryNs = Long.MIN_VALUE;
     private long upperBoundNs = UNKNOWN_DELAY_NS;
     private long lastTickNs;
     private long lastRunningNs;
     private long sampleEndNs;
     private long maxPauseNs;
-    private long minRoundTripNs = Long.MAX_VALUE;
+    private final long[] roundTripsNs = new long[MAX_TICKS_PER_SAMPLE];
+    private int tickCount;
 
     public HealthMeter(EventLoop loop, long tickIntervalNs) {
         this.loop = loop;
@@ -64,37 +81,45 @@ public final class HealthMeter {
         long nowNs = loop.getNowNs();
         long runningNs = loop.getRunningClock().getNowNs();
         maxPauseNs = Math.max(maxPauseNs, nowNs - lastTickNs - Math.max(tickIntervalNs, runningNs - lastRunningNs));
-        minRoundTripNs = Math.min(minRoundTripNs, roundTripNs);
+        roundTripsNs[tickCount++] = roundTripNs;
         lastTickNs = nowNs;
         lastRunningNs = runningNs;
-        if (nowNs < sampleEndNs) {
+        if (nowNs < sampleEndNs && tickCount < MAX_TICKS_PER_SAMPLE) {
             return false;
         }
-        recentRoundTripsNs[(int) (sampleCount % ROUND_TRIP_SAMPLE_COUNT)] = minRoundTripNs;
-        addSample(Math.min(maxPauseNs, MAX_PAUSE_NS) + minRoundTripNs);
+        Arrays.sort(roundTripsNs, 0, tickCount);
+        recentRoundTripsNs[(int) (sampleCount % ROUND_TRIP_SAMPLE_COUNT)] = roundTripsNs[0];
+        // The lowest is too low whenever either end has paused, because each subtracts its longest possible wait.
+        addSample(Math.min(maxPauseNs, MAX_PAUSE_NS) + roundTripsNs[tickCount / 2]);
         sampleEndNs = nowNs + Timeouts.DEFAULTS.checkIntervalNs();
         maxPauseNs = 0;
-        minRoundTripNs = Long.MAX_VALUE;
+        tickCount = 0;
         return true;
     }
 
-    /** Returns the highest of the recent mean, the long-term mean and the last round trips. */
+    /** Returns the highest of the recent mean, the long-term mean's upper bound and the last round trips. */
     public long getUpperBoundNs() {
         return upperBoundNs;
     }
 
-    /** Returns whether this node is slow now, and clearly slower than one that states {@code otherUpperBoundNs}. */
-    public boolean isClearlySlowerThan(long otherUpperBoundNs) {
-        return isClearlySlower(lowerBoundNs, otherUpperBoundNs);
+    /** Returns the upper bound that this node would have with work that is offered to it. */
+    public long getExpectedDelayNs() {
+        return loop.getNowNs() < loadedDelayExpiryNs ? Math.max(upperBoundNs, loadedDelayNs) : upperBoundNs;
+    }
+
+    /** Without this, work that makes any machine slow would circle among them. */
+    public void onWorkMoved() {
+        loadedDelayNs = recentMeanNs;
+        loadedDelayExpiryNs = loop.getNowNs() + LOADED_DELAY_LIFETIME_NS;
+    }
+
+    /** Returns the delay below which another node is clearly healthier than this one. It can be negative. */
+    public long getMoveThresholdNs() {
+        return moveThresholdNs;
     }
 
     public static boolean isClearlySlower(long lowerBoundNs, long otherUpperBoundNs) {
-        return lowerBoundNs > 2 * otherUpperBoundNs + MIN_GAIN_NS;
-    }
-
-    /** Returns the delay that this node has had throughout the last samples, or for long and still has. */
-    public long getLowerBoundNs() {
-        return lowerBoundNs;
+        return otherUpperBoundNs < computeThresholdNs(lowerBoundNs);
     }
 
     /** Returns whether {@code roundTripNs} would make this node clearly slower than it has been, if it lasted. */
@@ -110,7 +135,7 @@ public final class HealthMeter {
                 String.join(
                         " ",
                         "its own delay is",
-                        Long.toString(NANOSECONDS.toMicros(lowerBoundNs)),
+                        Long.toString(NANOSECONDS.toMicros(recentMeanNs)),
                         "us, against",
                         Long.toString(NANOSECONDS.toMicros(otherUpperBoundNs)),
                         "us there"));
@@ -123,25 +148,41 @@ public final class HealthMeter {
                 upperBoundNs == UNKNOWN_DELAY_NS ? 0 : upperBoundNs / 1e9);
     }
 
+    private static long computeThresholdNs(long lowerBoundNs) {
+        return (lowerBoundNs - MIN_GAIN_NS) / 2;
+    }
+
     private void addSample(long sampleNs) {
         recentSamplesNs[(int) (sampleCount++ % RECENT_SAMPLE_COUNT)] = sampleNs;
-        meanNs += (sampleNs - meanNs) / MEAN_DIVISOR;
+        long divisor = Math.min(sampleCount, MEAN_DIVISOR);
+        long deviationNs = sampleNs - meanNs;
+        meanNs += deviationNs / divisor;
+        variance += ((double) deviationNs * (sampleNs - meanNs) - variance) / divisor;
+        if (sampleCount >= RECENT_SAMPLE_COUNT) {
+            updateBounds();
+        }
+    }
+
+    private void updateBounds() {
         long minNs = Long.MAX_VALUE;
         long sumNs = 0;
         for (long recentNs : recentSamplesNs) {
             minNs = Math.min(minNs, recentNs);
             sumNs += recentNs;
         }
-        if (sampleCount >= RECENT_SAMPLE_COUNT) {
-            long recentMeanNs = sumNs / RECENT_SAMPLE_COUNT;
-            lowerBoundNs = Math.max(minNs, Math.min(meanNs, recentMeanNs));
-            upperBoundNs = Math.max(meanNs, recentMeanNs);
-            long lastingRoundTripNs = Long.MAX_VALUE;
-            for (long roundTripNs : recentRoundTripsNs) {
-                lastingRoundTripNs = Math.min(lastingRoundTripNs, roundTripNs);
-                upperBoundNs = Math.max(upperBoundNs, roundTripNs);
-            }
-            lowerBoundNs = Math.max(lowerBoundNs, lastingRoundTripNs);
+        recentMeanNs = sumNs / RECENT_SAMPLE_COUNT;
+        // An exponential mean is as accurate as a plain one of twice as many samples.
+        long errorNs = (long) (STANDARD_ERROR_COUNT * Math.sqrt(variance / Math.min(sampleCount, 2L * MEAN_DIVISOR)));
+        upperBoundNs = Math.max(meanNs + errorNs, recentMeanNs);
+        long lastingRoundTripNs = Long.MAX_VALUE;
+        for (long roundTripNs : recentRoundTripsNs) {
+            lastingRoundTripNs = Math.min(lastingRoundTripNs, roundTripNs);
+            upperBoundNs = Math.max(upperBoundNs, roundTripNs);
+        }
+        moveThresholdNs = computeThresholdNs(Math.max(minNs, lastingRoundTripNs));
+        if (sampleCount >= MEAN_DIVISOR) {
+            long lastingDelayNs = Math.min(meanNs - errorNs, recentMeanNs);
+            moveThresholdNs = Math.max(moveThresholdNs, (lastingDelayNs - MIN_LASTING_GAIN_NS) * 5 / 6);
         }
     }
 }

@@ -101,14 +101,14 @@ final class BalancerPeer implements ConnectionHandler {
 
     /** {@code onAccepted} runs if the peer takes {@code sessions}. */
     void requestTransfer(
-            BitSet sessions, long ownDelayNs, long requestsPerSecond, boolean isReturn, Runnable onAccepted) {
+            BitSet sessions, long moveThresholdNs, long requestsPerSecond, boolean isReturn, Runnable onAccepted) {
         if (connector != null && connector.getConnection().isOpen()) {
             acceptanceListener = onAccepted;
             UnsafeBuffer payload = new UnsafeBuffer(sessions.toByteArray());
             connector
                     .getConnection()
                     .append(new TransferRequestEncoder(), payload, 0, payload.capacity())
-                    .machineDelayNs(ownDelayNs)
+                    .moveThresholdNs(moveThresholdNs)
                     .requestsPerSecond(requestsPerSecond)
                     .isReturn(Booleans.encode(isReturn));
         }

@@ -109,7 +109,7 @@ public final class SessionBalancer {
 
     private long getOfferedDelayNs() {
         return gateway.isReady() && loop.getNowNs() >= reservedUntilNs
-                ? healthMeter.getUpperBoundNs()
+                ? healthMeter.getExpectedDelayNs()
                 : HealthMeter.UNKNOWN_DELAY_NS;
     }
 
@@ -122,7 +122,7 @@ public final class SessionBalancer {
         boolean isReturn = Booleans.decode(request.isReturn());
         boolean isAccepted = isReturn
                 ? getOfferedDelayNs() != HealthMeter.UNKNOWN_DELAY_NS
-                : HealthMeter.isClearlySlower(request.machineDelayNs(), getOfferedDelayNs())
+                : getOfferedDelayNs() < request.moveThresholdNs()
                         && load.hasRoomFor(new GatewayLoad(request.requestsPerSecond(), sessions.cardinality()));
         if (!isAccepted) {
             return;
@@ -148,7 +148,7 @@ public final class SessionBalancer {
         long upperBoundNs = healthMeter.getUpperBoundNs();
         boolean mayBeSlow = gateway.getLoginCount() > 0
                 && upperBoundNs != HealthMeter.UNKNOWN_DELAY_NS
-                && HealthMeter.isClearlySlower(upperBoundNs, 0);
+                && (HealthMeter.isClearlySlower(upperBoundNs, 0) || healthMeter.getMoveThresholdNs() > 0);
         boolean isOverloaded = new GatewayLoad(requestsPerSecond, gateway.getLoginCount()).isExcessive();
         for (int index = 0; index < peers.size(); index++) {
             BalancerPeer peer = peers.get(index);
@@ -176,7 +176,7 @@ public final class SessionBalancer {
         GatewayLoad load = new GatewayLoad(requestsPerSecond, gateway.getLoginCount());
         BalancerPeer target = null;
         for (BalancerPeer peer : peers) {
-            if (healthMeter.isClearlySlowerThan(peer.getMachineDelayNs())
+            if (peer.getMachineDelayNs() < healthMeter.getMoveThresholdNs()
                     && peer.getLoad().hasRoomFor(load)
                     && (target == null || PREFERENCE.compare(peer, target) < 0)) {
                 target = peer;
@@ -203,7 +203,11 @@ public final class SessionBalancer {
             return;
         }
         boolean isReturn = move.reason() == Move.Reason.RETURN;
-        target.requestTransfer(sessions, healthMeter.getLowerBoundNs(), requestsPerSecond, isReturn, () -> {
+        target.requestTransfer(sessions, healthMeter.getMoveThresholdNs(), requestsPerSecond, isReturn, () -> {
+            // A gateway with sessions of its own returns these, and must see this one's recovery.
+            if (!isReturn && target.getLoad().isIdle()) {
+                healthMeter.onWorkMoved();
+            }
             target.getBorrowedSessions().clear();
             gateway.redirectSessions(sessions, target.getEndpoint());
             String count = Integer.toString(sessions.cardinality());

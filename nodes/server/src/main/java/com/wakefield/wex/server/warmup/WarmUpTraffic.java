@@ -112,7 +112,8 @@ final class WarmUpTraffic implements WarmUpClients {
             sendRareRequest(order, permille);
         } else if (permille < 170) {
             int price = order.price() + random.nextInt(-2, 3) * Prices.getTickSize(order.price());
-            sessions.get(order.sessionIndex()).replace(++orderId, order.firstOrderId(), order.symbol(), drawQuantity(), price);
+            sessions.get(order.sessionIndex())
+                    .replace(++orderId, order.firstOrderId(), order.symbol(), drawQuantity(), price);
         } else {
             sessions.get(order.sessionIndex()).cancel(order.firstOrderId(), order.symbol());
             recentOrders[orderIndex] = enterOrder();
