@@ -28,6 +28,9 @@ public interface Network {
      */
     Listener listen(Endpoint endpoint, Consumer<Socket> acceptor);
 
+    /** Sets how many new connections one {@link #poll} may work on. The default suits short iterations with orders. */
+    default void setMaxLoginsPerPoll(int loginCount) {}
+
     /** Starts to connect. If that fails, the socket becomes readable and {@link Socket#read} throws the cause. */
     Socket connect(Endpoint endpoint);
 

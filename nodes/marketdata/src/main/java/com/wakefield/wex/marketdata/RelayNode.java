@@ -31,6 +31,9 @@ public final class RelayNode implements ManagedNode {
     /** An attempt at a sibling replaces one at a publisher, so it must be rare enough for those to finish. */
     private static final long SIBLING_ATTEMPT_INTERVAL_NS = SECONDS.toNanos(1);
 
+    /** A busy relay's iteration takes 2 ms, and thousands of a failed relay's subscribers must log in within 0.5 s. */
+    private static final int MAX_LOGINS_PER_POLL = 32;
+
     private final NodeConfig node;
     private final int partitionCount;
     private final List<ParentLink> links = new ArrayList<>();
@@ -45,6 +48,7 @@ public final class RelayNode implements ManagedNode {
 
     public RelayNode(EventLoop loop, ClusterConfig cluster, NodeConfig node) {
 
+        loop.getNetwork().setMaxLoginsPerPoll(MAX_LOGINS_PER_POLL);
         this.node = node;
         this.partitionCount = cluster.getPartitionCount();
         this.conflator = new Conflator(loop, cluster.listings(), new Upstream(), FeedLimits.DEFAULTS);

@@ -17,6 +17,7 @@ import java.nio.channels.SocketChannel;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.agrona.CloseHelper;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,13 +27,11 @@ final class NioListener implements Network.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(NioListener.class);
     private static final int BACKLOG = 4096;
 
-    /** Bounds the time that a reconnection storm takes from established connections in each iteration. */
-    private static final int MAX_ACCEPTS_PER_POLL = 4;
-
     private static final long RETRY_DELAY_MS = 100;
 
     private final Selector selector;
     private final Queue<Runnable> pacedTasks;
+    private final IntSupplier maxAcceptsPerPoll;
     private final Consumer<Socket> acceptor;
     private final ServerSocketChannel channel;
     private final Endpoint endpoint;
@@ -43,6 +42,7 @@ final class NioListener implements Network.Listener {
     NioListener(
             Selector selector,
             Queue<Runnable> pacedTasks,
+            IntSupplier maxAcceptsPerPoll,
             Endpoint requestedEndpoint,
             InetAddress address,
             ListenerObserver observer,
@@ -51,6 +51,7 @@ final class NioListener implements Network.Listener {
             throws IOException {
         this.selector = selector;
         this.pacedTasks = pacedTasks;
+        this.maxAcceptsPerPoll = maxAcceptsPerPoll;
         this.acceptor = acceptor;
         this.observer = observer;
         this.sendQueueReader = sendQueueReader;
@@ -86,7 +87,7 @@ final class NioListener implements Network.Listener {
 
     private void acceptSockets() {
         try {
-            for (int count = 0; count < MAX_ACCEPTS_PER_POLL && channel.isOpen(); count++) {
+            for (int count = 0; count < maxAcceptsPerPoll.getAsInt() && channel.isOpen(); count++) {
                 SocketChannel accepted = channel.accept();
                 if (accepted == null) {
                     return;

@@ -29,7 +29,7 @@ final class NioNetwork implements Network {
     private static final long TIMER_SLACK_NS = 50_000;
 
     /** Bounds the time that simultaneous logins or logouts take from established connections in each iteration. */
-    private static final int MAX_PACED_TASKS_PER_POLL = 8;
+    private static final int DEFAULT_MAX_LOGINS_PER_POLL = 4;
 
     private final Selector selector;
     private final HostResolver resolver;
@@ -43,6 +43,7 @@ final class NioNetwork implements Network {
     private Runnable dispatchListener = () -> {};
     private ListenerObserver listenerObserver = ListenerObserver.NONE;
     private SendQueueReader sendQueueReader = SendQueueReader.PORTABLE;
+    private int maxLoginsPerPoll = DEFAULT_MAX_LOGINS_PER_POLL;
 
     NioNetwork(HostResolver resolver) {
         this.resolver = resolver;
@@ -58,7 +59,14 @@ final class NioNetwork implements Network {
         try {
             InetAddress address = resolver.resolveHost(endpoint.host()).join();
             NioListener listener = new NioListener(
-                    selector, pacedTasks, endpoint, address, listenerObserver, sendQueueReader, acceptor);
+                    selector,
+                    pacedTasks,
+                    () -> maxLoginsPerPoll,
+                    endpoint,
+                    address,
+                    listenerObserver,
+                    sendQueueReader,
+                    acceptor);
             listeners.add(listener);
             return listener;
         } catch (CompletionException e) {
@@ -82,6 +90,11 @@ final class NioNetwork implements Network {
             });
         }
         return socket;
+    }
+
+    @Override
+    public void setMaxLoginsPerPoll(int loginCount) {
+        maxLoginsPerPoll = loginCount;
     }
 
     @Override
@@ -117,7 +130,7 @@ final class NioNetwork implements Network {
         for (int index = 0; index < connectCount; index++) {
             connectTasks.remove().run();
         }
-        int taskCount = Math.min(pacedTasks.size(), MAX_PACED_TASKS_PER_POLL);
+        int taskCount = Math.min(pacedTasks.size(), NioSocket.PACED_READ_COUNT * maxLoginsPerPoll);
         for (int index = 0; index < taskCount; index++) {
             pacedTasks.remove().run();
         }

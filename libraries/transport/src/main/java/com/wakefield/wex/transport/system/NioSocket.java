@@ -28,7 +28,7 @@ final class NioSocket implements Socket, Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(NioSocket.class);
 
     /** A client's first two writes are its authentication and its login. */
-    private static final int PACED_READ_COUNT = 2;
+    static final int PACED_READ_COUNT = 2;
 
     private final Runnable selectionCallback = this::onSelected;
     private @Nullable SelectionKey key;
