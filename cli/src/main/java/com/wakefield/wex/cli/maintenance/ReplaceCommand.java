@@ -196,6 +196,7 @@ public final class ReplaceCommand extends TopologyCommand {
                 node.ports(),
                 node.partition(),
                 node.tier(),
-                node.kind().isReplicated() ? node.generation() + 1 : node.generation());
+                node.kind().isReplicated() ? node.generation() + 1 : node.generation(),
+                node.moldChannels());
     }
 }

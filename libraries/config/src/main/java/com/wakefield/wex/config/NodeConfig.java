@@ -2,9 +2,11 @@ package com.wakefield.wex.config;
 
 import static java.util.stream.Collectors.joining;
 
+import com.wakefield.wex.config.feed.MoldChannelConfig;
 import com.wakefield.wex.transport.Endpoint;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -14,9 +16,17 @@ import java.util.TreeMap;
  * @param partition the partition of a replica or publisher, from 0; otherwise {@link #NO_PARTITION}
  * @param tier the tier of a relay, where 1 follows the publishers; otherwise 0
  * @param generation 1, or higher for a replica whose machine has been replaced
+ * @param moldChannels what a relay sends as MoldUDP64
  */
 public record NodeConfig(
-        String name, NodeKind kind, String host, Map<Service, Integer> ports, int partition, int tier, int generation) {
+        String name,
+        NodeKind kind,
+        String host,
+        Map<Service, Integer> ports,
+        int partition,
+        int tier,
+        int generation,
+        List<MoldChannelConfig> moldChannels) {
     public static final int NO_PARTITION = -1;
 
     static final String SPARE_GATEWAY_PREFIX = "spare-gateway-";
@@ -25,6 +35,23 @@ public record NodeConfig(
 
     public NodeConfig {
         ports = Collections.unmodifiableMap(new TreeMap<>(ports));
+        moldChannels = List.copyOf(moldChannels);
+    }
+
+    /** Describes a node without MoldUDP64 channels. */
+    public NodeConfig(
+            String name,
+            NodeKind kind,
+            String host,
+            Map<Service, Integer> ports,
+            int partition,
+            int tier,
+            int generation) {
+        this(name, kind, host, ports, partition, tier, generation, List.of());
+    }
+
+    public NodeConfig withMoldChannels(List<MoldChannelConfig> channels) {
+        return new NodeConfig(name, kind, host, ports, partition, tier, generation, channels);
     }
 
     /** Lists {@code nodes} for a message, which must stay readable if it is about a thousand of them. */
@@ -47,7 +74,7 @@ public record NodeConfig(
     public NodeConfig withPort(Service service, int port) {
         Map<Service, Integer> changedPorts = new TreeMap<>(ports);
         changedPorts.put(service, port);
-        return new NodeConfig(name, kind, host, changedPorts, partition, tier, generation);
+        return new NodeConfig(name, kind, host, changedPorts, partition, tier, generation, moldChannels);
     }
 
     /** Returns the address at which this node offers {@code service}. */

@@ -2,7 +2,9 @@ package com.wakefield.wex.config;
 
 import static java.util.stream.Collectors.joining;
 
+import com.wakefield.wex.config.feed.MoldChannelConfig;
 import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.transport.Endpoint;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +28,14 @@ final class NodeTables {
                 requireUnique(section, "ports", "endpoint " + node.getEndpoint(service), lineNumbers);
             }
             requireUpstreamNodes(section, node, nodes);
+            for (MoldChannelConfig channel : node.moldChannels()) {
+                requireUnique(
+                        section, "mold", "endpoint " + new Endpoint(node.host(), channel.requestPort()), lineNumbers);
+                if (countNodes(nodes, NodeKind.PUBLISHER, channel.partition()) == 0) {
+                    throw section.createError(
+                            "mold", "partition " + channel.partition() + " has no publisher for MoldUDP64");
+                }
+            }
         }
         for (NodeKind kind : List.of(NodeKind.REPLICA, NodeKind.GATEWAY)) {
             if (nodes.stream().noneMatch(node -> node.kind() == kind)) {
@@ -52,7 +62,40 @@ final class NodeTables {
                 + (node.kind() == NodeKind.RELAY ? "tier = " + node.tier() + "\n" : "")
                 + (node.generation() > 1 ? "generation = " + node.generation() + "\n" : "")
                 + ("host = \"" + node.host() + "\"\n")
-                + ("ports = { " + ports + " }\n");
+                + ("ports = { " + ports + " }\n")
+                + node.moldChannels().stream()
+                        .map(NodeTables::formatMoldChannel)
+                        .collect(joining());
+    }
+
+    private static String formatMoldChannel(MoldChannelConfig channel) {
+        return "\n[[node.mold]]\n"
+                + ("partition = " + channel.partition() + "\n")
+                + ("username = \"" + channel.username() + "\"\n")
+                + ("request_port = " + channel.requestPort() + "\n")
+                + ("destinations = " + formatStrings(channel.destinations()) + "\n")
+                + ("request_hosts = " + formatStrings(channel.requestHosts()) + "\n");
+    }
+
+    private static String formatStrings(List<?> values) {
+        return values.stream().map(value -> "\"" + value + "\"").collect(joining(", ", "[", "]"));
+    }
+
+    private static MoldChannelConfig readMoldChannel(TomlSection section) {
+        int partition = section.getInt("partition", 0, MarketRules.MAX_PARTITION_COUNT - 1);
+        String username = section.convertValue("username", () -> Names.requireValid(section.getString("username")));
+        int requestPort = section.getInt("request_port", 1, MAX_PORT);
+        List<String> destinations = section.getStrings("destinations");
+        List<String> requestHosts = section.hasKey("request_hosts") ? section.getStrings("request_hosts") : List.of();
+        section.rejectUnknownKeys();
+        return section.convertValue(
+                "destinations",
+                () -> new MoldChannelConfig(
+                        partition,
+                        username,
+                        requestPort,
+                        destinations.stream().map(Endpoint::parse).toList(),
+                        requestHosts));
     }
 
     private static NodeConfig readNode(TomlSection section) {
@@ -69,7 +112,12 @@ final class NodeTables {
                         ? section.getInt("partition", 0, MarketRules.MAX_PARTITION_COUNT - 1)
                         : NodeConfig.NO_PARTITION,
                 kind == NodeKind.RELAY ? section.getInt("tier", 1, Integer.MAX_VALUE) : 0,
-                hasGeneration ? section.getInt("generation", 1, Integer.MAX_VALUE) : 1);
+                hasGeneration ? section.getInt("generation", 1, Integer.MAX_VALUE) : 1,
+                kind == NodeKind.RELAY && section.hasKey("mold")
+                        ? section.getTables("mold").stream()
+                                .map(NodeTables::readMoldChannel)
+                                .toList()
+                        : List.of());
         section.rejectUnknownKeys();
         return node;
     }

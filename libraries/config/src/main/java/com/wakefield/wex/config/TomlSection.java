@@ -49,6 +49,15 @@ final class TomlSection {
         return getValue(key, String.class, "a quoted string");
     }
 
+    List<String> getStrings(String key) {
+        String expected = "an array of quoted strings";
+        List<Object> values = getValue(key, TomlArray.class, expected).toList();
+        if (!values.stream().allMatch(String.class::isInstance)) {
+            throw createError(key, key + " must be " + expected);
+        }
+        return values.stream().map(String.class::cast).toList();
+    }
+
     /** Returns a string, number or boolean as text. */
     String getScalarText(String key) {
         return getValue(key, Object.class, "a value").toString();

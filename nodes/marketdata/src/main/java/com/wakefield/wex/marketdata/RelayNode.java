@@ -12,6 +12,7 @@ import com.wakefield.wex.marketdata.conflation.BookSource;
 import com.wakefield.wex.marketdata.conflation.Conflator;
 import com.wakefield.wex.marketdata.conflation.FeedLimits;
 import com.wakefield.wex.marketdata.link.ParentLink;
+import com.wakefield.wex.marketdata.mold.MoldChannel;
 import com.wakefield.wex.marketdata.websocket.WebSocketFeedServer;
 import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Endpoint;
@@ -40,6 +41,7 @@ public final class RelayNode implements ManagedNode {
     private final Conflator conflator;
     private final BinaryFeedServer server;
     private final WebSocketFeedServer webSocketServer;
+    private final List<MoldChannel> moldChannels;
     private final ClientDrain drain;
     private final ReadinessMonitor readinessMonitor;
     private final FresherSiblingMonitor fresherSiblingMonitor;
@@ -64,6 +66,9 @@ public final class RelayNode implements ManagedNode {
                 node.getEndpoint(Service.WEBSOCKET),
                 conflator,
                 fresherSiblingMonitor::hasFresherSibling);
+        this.moldChannels = node.moldChannels().stream()
+                .map(channel -> new MoldChannel(loop, cluster, node, channel))
+                .toList();
         for (List<Endpoint> parents : new FeedTopology(cluster).getParentGroups(node)) {
             links.add(new ParentLink(loop, cluster, node, parents, conflator, this::updateReadiness));
         }
@@ -79,6 +84,7 @@ public final class RelayNode implements ManagedNode {
     public void collectMetrics(MetricSink sink) {
         conflator.collectMetrics(sink);
         server.collectMetrics(sink);
+        moldChannels.forEach(channel -> channel.collectMetrics(sink));
         for (ParentLink link : links) {
             Endpoint parent = link.findParent();
             if (parent != null) {
@@ -100,6 +106,7 @@ public final class RelayNode implements ManagedNode {
     @Override
     public void onConfigChange(ClusterConfig config) {
         readinessMonitor.setCluster(config);
+        moldChannels.forEach(channel -> channel.setCluster(config));
         fresherSiblingMonitor.setCluster(config);
         conflator.setListings(config.listings());
         server.setAccounts(config.getAccounts(AccessProtocol.FEED));
@@ -121,6 +128,11 @@ public final class RelayNode implements ManagedNode {
     @Override
     public void onDayEnd() {
         webSocketServer.endDay();
+    }
+
+    @Override
+    public boolean hasFinishedDay() {
+        return moldChannels.stream().noneMatch(MoldChannel::isSendingSession);
     }
 
     @Override

@@ -173,7 +173,7 @@ final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable 
         CloseHelper.close(client);
     }
 
-    private void onMessage(ByteBuffer message) throws IOException {
+    void onMessage(ByteBuffer message) throws IOException {
         // Juncture does not know GLIMPSE's end of snapshot.
         if (message.get(message.position()) == 'G') {
             nextSequence = Long.parseLong(

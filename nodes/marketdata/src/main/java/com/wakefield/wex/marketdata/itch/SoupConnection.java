@@ -1,6 +1,5 @@
 package com.wakefield.wex.marketdata.itch;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -276,10 +275,7 @@ final class SoupConnection implements ByteConnection.Handler {
     }
 
     private void appendPacket(char type, String text) {
-        byte[] payload = text.getBytes(US_ASCII);
-        appendBytes(SoupPackets.startPacket(ByteBuffer::allocate, type, payload.length)
-                .put(payload)
-                .flip());
+        appendBytes(SoupPackets.encodePacket(type, text));
     }
 
     private void appendBytes(ByteBuffer bytes) {

@@ -37,6 +37,14 @@ final class SoupPackets {
                 .put((byte) type);
     }
 
+    /** Returns a whole packet, ready to be read. */
+    static ByteBuffer encodePacket(char type, String text) {
+        byte[] payload = text.getBytes(US_ASCII);
+        return startPacket(ByteBuffer::allocate, type, payload.length)
+                .put(payload)
+                .flip();
+    }
+
     /** Returns the length, header included, of the packet at {@code offset}. */
     static int getPacketLength(ByteBuffer buffer, int offset) {
         return Short.BYTES + Short.toUnsignedInt(buffer.getShort(offset));

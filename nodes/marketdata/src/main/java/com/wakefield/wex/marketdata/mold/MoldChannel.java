@@ -1,0 +1,193 @@
+package com.wakefield.wex.marketdata.mold;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.wakefield.wex.config.AccessProtocol;
+import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.feed.MoldChannelConfig;
+import com.wakefield.wex.marketdata.itch.SoupClient;
+import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.MetricSink;
+import com.wakefield.wex.transport.Timer;
+import com.wakefield.wex.transport.datagram.DatagramBuffer;
+import com.wakefield.wex.transport.datagram.DatagramSocket;
+import com.wakefield.wex.transport.liveness.ExponentialBackoff;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends one partition's ITCH feed as MoldUDP64, from a relay that reads it like any other reader. All publishers have
+ * the same messages, and so have all channels of a partition. See journal/itch-over-moldudp64.md.
+ */
+public final class MoldChannel {
+    private static final Logger LOG = LoggerFactory.getLogger(MoldChannel.class);
+
+    /** 22 MB, or about 600,000 messages. */
+    private static final int MAX_PAGE_COUNT = 16 * 1024;
+
+    /** Only a heartbeat reveals the loss of the last packet, so it comes sooner than the specification's second. */
+    private static final long HEARTBEAT_INTERVAL_NS = MILLISECONDS.toNanos(100);
+
+    /** The next day waits this long, so that readers can request the last messages. */
+    private static final long END_OF_SESSION_DURATION_NS = SECONDS.toNanos(1);
+
+    private final EventLoop loop;
+    private final MoldChannelConfig config;
+    private final MessageWindow window = new MessageWindow(MAX_PAGE_COUNT);
+    private final ByteBuffer packet = ByteBuffer.allocateDirect(DatagramBuffer.MAX_LENGTH);
+    private final List<DatagramSocket> sockets;
+    private final ExponentialBackoff backoff =
+            new ExponentialBackoff(MILLISECONDS.toNanos(20), MILLISECONDS.toNanos(500));
+    private final Timer loginTimer;
+    private final Timer heartbeatTimer;
+    private final Timer endTimer;
+    private ClusterConfig cluster;
+    private @Nullable SoupClient upstream;
+    private int publisherIndex;
+    private long sentSequence;
+    private boolean wasLoggedIn;
+    private String loggedCause = "";
+
+    /** Throws an UncheckedIOException if the request port cannot be bound, or a destination has no route. */
+    public MoldChannel(EventLoop loop, ClusterConfig cluster, NodeConfig relay, MoldChannelConfig config) {
+        this.loop = loop;
+        this.cluster = cluster;
+        this.config = config;
+        this.publisherIndex = cluster.getNodes(NodeKind.RELAY).indexOf(relay);
+        this.sockets = config.destinations().stream()
+                .map(loop.getNetwork()::connectDatagramSocket)
+                .toList();
+        this.loginTimer = loop.createTimer(this::startLogin);
+        this.heartbeatTimer = loop.createTimer(this::sendHeartbeat);
+        this.endTimer = loop.createTimer(() -> {});
+        new MoldRequestServer(loop, relay.host(), config, window, this::tryLogIn);
+        loginTimer.schedule(0);
+        heartbeatTimer.scheduleRepeating(HEARTBEAT_INTERVAL_NS);
+    }
+
+    /** Sets the publishers and the password of later logins. */
+    public void setCluster(ClusterConfig newCluster) {
+        cluster = newCluster;
+    }
+
+    /** Returns whether readers may still be waiting for the end of the session. */
+    public boolean isSendingSession() {
+        return (isLoggedIn() && !window.hasEnded()) || endTimer.isScheduled();
+    }
+
+    public void collectMetrics(MetricSink sink) {
+        sink.addGauge(
+                "mold_channel_ready",
+                "1 if a MoldUDP64 channel has a publisher, or its session has ended.",
+                isLoggedIn() || window.hasEnded() ? 1 : 0,
+                "request_port",
+                Integer.toString(config.requestPort()));
+    }
+
+    private boolean isLoggedIn() {
+        return upstream != null && upstream.isLoggedIn();
+    }
+
+    /**
+     * The next sequence number may be of a lost history, so only the first attempt asks for it. After a later one,
+     * readers request the messages in between.
+     */
+    private void startLogin() {
+        upstream = tryLogIn("", wasLoggedIn ? window.getNextSequence() : 0, new UpstreamListener());
+        wasLoggedIn = false;
+        if (upstream == null) {
+            onUpstreamLost("there is no itch account " + config.username());
+        }
+    }
+
+    private @Nullable SoupClient tryLogIn(String session, long sequence, SoupClient.Listener listener) {
+        List<NodeConfig> publishers = cluster.getNodes(NodeKind.PUBLISHER).stream()
+                .filter(node -> node.partition() == config.partition())
+                .toList();
+        Endpoint server =
+                publishers.get(Math.floorMod(publisherIndex, publishers.size())).getEndpoint(Service.ITCH);
+        return cluster.getAccounts(AccessProtocol.ITCH).stream()
+                .map(Account::credentials)
+                .filter(credentials -> credentials.username().equalsIgnoreCase(config.username()))
+                .findFirst()
+                .map(credentials -> new SoupClient(loop, server, credentials, session, sequence, listener))
+                .orElse(null);
+    }
+
+    private void onUpstreamLost(String cause) {
+        if (!cause.equals(loggedCause)) {
+            loggedCause = cause;
+            LOG.warn("the MoldUDP64 channel of partition {} has no publisher: {}", config.partition(), cause);
+        }
+        publisherIndex++;
+        loginTimer.schedule(backoff.drawDelayNs(loop.getRandom()));
+        backoff.increaseDelay();
+    }
+
+    /** A channel without a publisher is silent, so that its readers can tell that from a quiet market. */
+    private void sendHeartbeat() {
+        if (isLoggedIn() || window.hasEnded()) {
+            sendPacket();
+        }
+    }
+
+    private void sendPacket() {
+        sentSequence += window.writePacket(packet, sentSequence, Integer.MAX_VALUE);
+        for (int index = 0; index < sockets.size(); index++) {
+            sockets.get(index).send(packet.rewind(), null);
+        }
+        heartbeatTimer.scheduleRepeating(HEARTBEAT_INTERVAL_NS);
+    }
+
+    private final class UpstreamListener implements SoupClient.Listener {
+        @Override
+        public void onLogin(String session, long nextSequence) {
+            window.continueAt(session, nextSequence);
+            sentSequence = nextSequence;
+            wasLoggedIn = true;
+            loggedCause = "";
+            backoff.resetDelay();
+        }
+
+        @Override
+        public void onMessage(ByteBuffer input, int offset, int length) {
+            window.appendMessage(input, offset, length);
+        }
+
+        @Override
+        public void onBatchEnd() {
+            while (sentSequence < window.getNextSequence()) {
+                sendPacket();
+            }
+        }
+
+        @Override
+        public void onEndOfSession() {
+            if (!window.hasEnded()) {
+                window.endSession();
+                endTimer.schedule(END_OF_SESSION_DURATION_NS);
+            }
+        }
+
+        @Override
+        public void onClose(String cause) {
+            if (window.hasEnded()) {
+                // This relay may have begun the next day before the publishers.
+                wasLoggedIn = false;
+                publisherIndex++;
+                loginTimer.schedule(END_OF_SESSION_DURATION_NS);
+            } else {
+                onUpstreamLost(cause);
+            }
+        }
+    }
+}
