@@ -11,10 +11,12 @@ import com.wakefield.wex.gateway.forwarding.RequestCodecs;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Timer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,10 @@ final class MemberConnections {
     static final int MAX_COUNT_PER_ACCOUNT = 4;
 
     private static final long MEMORY_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(250);
+
+    /** Each costs several cache misses, so thousands at once would delay orders by milliseconds. */
+    private static final int CONNECTIONS_PER_CHECK_STEP = 256;
+
     private static final long TRIM_INTERVAL_NS = SECONDS.toNanos(30);
 
     private final long maxTotalBufferedBytes;
@@ -38,6 +44,9 @@ final class MemberConnections {
     private final Set<MemberConnection> connections = new LinkedHashSet<>();
     private final Set<MemberConnection> undrainedConnections = new LinkedHashSet<>();
     private final Map<Integer, SentReports> closedLoginsBySession = new HashMap<>();
+    private final Timer checkStepTimer;
+    private Iterator<MemberConnection> uncheckedConnections = Collections.emptyIterator();
+    private long checkedBytes;
     private SiteTokens siteTokens = SiteTokens.NONE;
 
     MemberConnections(
@@ -50,7 +59,8 @@ final class MemberConnections {
         this.maxTotalBufferedBytes = maxTotalBufferedBytes;
         this.mover = mover;
         this.failureListener = failureListener;
-        loop.createTimer(this::enforceMemoryLimit).scheduleRepeating(MEMORY_CHECK_INTERVAL_NS);
+        this.checkStepTimer = loop.createTimer(this::continueMemoryCheck);
+        loop.createTimer(this::startMemoryCheck).scheduleRepeating(MEMORY_CHECK_INTERVAL_NS);
         loop.createTimer(() -> connections.forEach(MemberConnection::trimBuffers))
                 .scheduleRepeating(TRIM_INTERVAL_NS);
     }
@@ -151,6 +161,25 @@ final class MemberConnections {
 
     private List<MemberConnection> getAccountConnections(MemberConnection connection) {
         return connectionsBySession.computeIfAbsent(connection.getAccount().session(), session -> new ArrayList<>());
+    }
+
+    private void startMemoryCheck() {
+        if (!uncheckedConnections.hasNext()) {
+            uncheckedConnections = new ArrayList<>(connections).iterator();
+            checkedBytes = 0;
+            continueMemoryCheck();
+        }
+    }
+
+    private void continueMemoryCheck() {
+        for (int count = 0; count < CONNECTIONS_PER_CHECK_STEP && uncheckedConnections.hasNext(); count++) {
+            checkedBytes += uncheckedConnections.next().getBufferedBytes();
+        }
+        if (uncheckedConnections.hasNext()) {
+            checkStepTimer.schedule(1);
+        } else if (checkedBytes > maxTotalBufferedBytes) {
+            enforceMemoryLimit();
+        }
     }
 
     private void enforceMemoryLimit() {

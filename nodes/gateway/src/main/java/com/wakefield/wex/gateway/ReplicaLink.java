@@ -80,16 +80,17 @@ final class ReplicaLink implements ConnectionHandler {
     private final LinkProbeReplyDecoder probeReplyDecoder = new LinkProbeReplyDecoder();
     private LinkProber prober;
     private InputTimeWriter timeWriter;
-    private LagDetector lagDetector = new LagDetector();
     private ReplicaRole role = ReplicaRole.RECOVERING;
     private List<Long> historyIds = List.of();
     private long epoch;
+    private long appliedPosition;
     private long acknowledgedSequence;
     private long progressNs;
     private long machineDelayNs;
     private long queuedNs;
     private boolean hasLateAnswer;
     private boolean stalled;
+    private boolean lagging;
 
     /** {@code route} has the indices of the replicas that forward, in order, and then that of the target. */
     ReplicaLink(
@@ -141,8 +142,16 @@ final class ReplicaLink implements ConnectionHandler {
         return timeWriter;
     }
 
-    LagDetector getLagDetector() {
-        return lagDetector;
+    long getAppliedPosition() {
+        return appliedPosition;
+    }
+
+    boolean isLagging() {
+        return lagging;
+    }
+
+    void setLagging(boolean lagging) {
+        this.lagging = lagging;
     }
 
     boolean isResponsive() {
@@ -215,7 +224,8 @@ final class ReplicaLink implements ConnectionHandler {
         listener.appendOpenLink(connection);
         listener.getReportRouter().onLinkOpen(connection);
         stalled = false;
-        lagDetector = new LagDetector();
+        lagging = false;
+        appliedPosition = 0;
         timeWriter = new InputTimeWriter(loop, connection);
         prober = new LinkProber(loop, connection, listener::onLinkChange);
         prober.start();
@@ -234,13 +244,13 @@ final class ReplicaLink implements ConnectionHandler {
                     progressNs = loop.getNowNs() - MICROSECONDS.toNanos(ackDecoder.delayUs());
                 }
                 queuedNs = MICROSECONDS.toNanos(ackDecoder.queuedUs());
-                lagDetector.setAppliedPosition(ackDecoder.appliedPosition());
+                appliedPosition = ackDecoder.appliedPosition();
                 listener.onAck(this, ackDecoder);
             }
             case LinkProbeReplyDecoder.TEMPLATE_ID -> {
                 machineDelayNs = frame.decode(probeReplyDecoder).machineDelayNs();
                 listener.onGatewayCount(this, probeReplyDecoder.gatewayCount());
-                lagDetector.setAppliedPosition(probeReplyDecoder.appliedPosition());
+                appliedPosition = probeReplyDecoder.appliedPosition();
                 prober.onReply(probeReplyDecoder.timeNs(), probeReplyDecoder.maxQueuedNs(), connection.getArrivalNs());
             }
             case SessionStatusDecoder.TEMPLATE_ID ->

@@ -6,6 +6,7 @@ import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
 import com.wakefield.wex.transport.liveness.HealthMeter;
+import com.wakefield.wex.transport.liveness.LagDetector;
 import com.wakefield.wex.transport.liveness.Timeouts;
 import java.util.Collections;
 import java.util.Comparator;
@@ -30,6 +31,9 @@ final class ReportSourceSelector {
      */
     private static final long MIN_SUBSTITUTE_DURATION_NS = MILLISECONDS.toNanos(100);
 
+    /** This limit needs no input of the gateway's own, so it also protects members that only wait for fills. */
+    private static final long MAX_LAG_NS = MILLISECONDS.toNanos(200);
+
     private static final Comparator<ReplicaLink> PREFERENCE =
             Comparator.comparing((ReplicaLink link) -> !isHealthy(link)).thenComparing(ReplicaLinks.PREFERENCE);
 
@@ -38,6 +42,7 @@ final class ReportSourceSelector {
     private final ReplicaLinks links;
     private final ReportRouter router;
     private final Timer lagTimer;
+    private final LagDetector lagDetector = new LagDetector(MAX_LAG_NS);
     private @Nullable ReplicaLink substitute;
     private long substituteEndNs = Long.MIN_VALUE;
     private int recentChangeCount;
@@ -97,7 +102,7 @@ final class ReportSourceSelector {
     }
 
     private static boolean isHealthy(ReplicaLink link) {
-        return link.isResponsive() && !link.getLagDetector().isLagging();
+        return link.isResponsive() && !link.isLagging();
     }
 
     /**
@@ -164,12 +169,17 @@ final class ReportSourceSelector {
     private void comparePositions() {
         long newestPosition = 0;
         for (ReplicaLink link : router.getCandidates()) {
-            newestPosition = Math.max(newestPosition, link.getLagDetector().getAppliedPosition());
+            newestPosition = Math.max(newestPosition, link.getAppliedPosition());
         }
+        lagDetector.addSample(loop.getNowNs(), newestPosition);
         boolean hasChanged = false;
         for (ReplicaLink link : router.getCandidates()) {
-            hasChanged |= link.getLagDetector().checkLag(newestPosition, loop.getNowNs());
-            if (link.getLagDetector().getAppliedPosition() < newestPosition) {
+            // The newest position falls after a recovery.
+            boolean isBehind = link.getAppliedPosition() < newestPosition;
+            boolean isLagging = isBehind && lagDetector.isBehindBy(link.getAppliedPosition(), MAX_LAG_NS);
+            hasChanged |= isLagging != link.isLagging();
+            link.setLagging(isLagging);
+            if (isBehind) {
                 link.getProber().requestProbe();
             }
         }

@@ -26,6 +26,7 @@ import com.wakefield.wex.transport.Connector;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
+import com.wakefield.wex.transport.liveness.LagDetector;
 import com.wakefield.wex.transport.liveness.Timeouts;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,8 +93,7 @@ public final class JournalFollower {
     private final List<ReplicaLink> links = new ArrayList<>();
     private final SavedEntriesDecoder entriesDecoder = new SavedEntriesDecoder();
     private final LinkProbeEncoder probeEncoder = new LinkProbeEncoder();
-    private final SavedPositionHistory history =
-            new SavedPositionHistory(Timeouts.DEFAULTS.checkIntervalNs(), MAX_CURRENT_LAG_NS);
+    private final LagDetector lagDetector = new LagDetector(MAX_CURRENT_LAG_NS);
     private final @Nullable BatchCompressor compressor;
     private final LogRecord entry = new LogRecord();
     private @Nullable ReplicaLink source;
@@ -176,7 +176,7 @@ public final class JournalFollower {
     }
 
     private void checkSource() {
-        history.addSample(loop.getNowNs(), getHighestSavedPosition());
+        lagDetector.addSample(loop.getNowNs(), getHighestSavedPosition());
         links.forEach(ReplicaLink::sendProbeUnlessPending);
         if (readEnabled) {
             selectSource();
@@ -236,8 +236,8 @@ public final class JournalFollower {
     }
 
     private void updateCurrent() {
-        boolean isNearEnd =
-                position >= getHighestSavedPosition() || (current && !history.isBehindBy(position, MAX_CURRENT_LAG_NS));
+        boolean isNearEnd = position >= getHighestSavedPosition()
+                || (current && !lagDetector.isBehindBy(position, MAX_CURRENT_LAG_NS));
         if (current != (isNearEnd && isStartVerified() && loop.getNowNs() < confirmedUntilNs)) {
             current = !current;
             LOG.info("{}: {} at position {}", name, current ? "current" : "not current", position);
@@ -345,7 +345,7 @@ public final class JournalFollower {
         long getRank() {
             // While the source has more to send, its saved position may have waited behind the entries.
             boolean hasBacklog = this == source && position < savedPosition;
-            boolean isLagging = !hasBacklog && history.isBehindBy(savedPosition, MAX_REPLICA_LAG_NS);
+            boolean isLagging = !hasBacklog && lagDetector.isBehindBy(savedPosition, MAX_REPLICA_LAG_NS);
             return 4 * epoch + (isLagging ? 0 : 2) + (role == ReplicaRole.BACKUP ? 1 : 0);
         }
 

@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,10 +31,11 @@ public final class ClassPreloader {
         }
     }
 
-    /** The compiler discards the code that reads sockets if its exception handlers name a class that is not loaded. */
+    /** The compiler discards the code that reads sockets when it throws or catches a class that is not loaded. */
     public static void initializeSocketExceptions() {
-        for (String name : List.of("java.net.ConnectException", "sun.net.ConnectionResetException")) {
-            initializeClass(name, null);
+        for (String name :
+                List.of("java.io.EOFException", "java.net.ConnectException", "sun.net.ConnectionResetException")) {
+            initializeClass(name, ClassPreloader.class.getClassLoader());
         }
     }
 
@@ -56,7 +56,7 @@ public final class ClassPreloader {
         }
     }
 
-    private static void initializeClass(String name, @Nullable ClassLoader loader) {
+    private static void initializeClass(String name, ClassLoader loader) {
         try {
             Class.forName(name, true, loader);
         } catch (ClassNotFoundException | LinkageError e) {
