@@ -38,9 +38,6 @@ public final class EventLoop implements AutoCloseable {
     /** After a pause, the heartbeats of thousands of connections stay due together. Orders must not wait for all. */
     private static final int MAX_TIMERS_PER_ITERATION = 32;
 
-    /** Writing to every session takes milliseconds, which would count against the queue limit of unread orders. */
-    private static final long MAX_WRITE_DURATION_NS = MICROSECONDS.toNanos(150);
-
     private static final long POLLING = Long.MAX_VALUE;
 
     private final Platform platform;
@@ -105,7 +102,7 @@ public final class EventLoop implements AutoCloseable {
 
     /**
      * While {@code mayReceiveOrders} holds, makes an idle loop wake so often that {@link #getEarliestArrivalNs} misses
-     * no pause of over 1.5 ms, and bounds the writes of each iteration.
+     * no pause of over 1.5 ms.
      */
     public void enablePauseDetection(BooleanSupplier mayReceiveOrders) {
         pauseDetectionCondition = mayReceiveOrders;
@@ -348,11 +345,9 @@ public final class EventLoop implements AutoCloseable {
 
     /** Returns the longest sleep of {@link #runUntil}, and so the longest pause that it can take for sleep. */
     public long getMaxSleepNs() {
-        return mayReceiveOrders() ? PAUSE_DETECTION_INTERVAL_NS : MAX_WAIT_NS;
-    }
-
-    private boolean mayReceiveOrders() {
-        return pauseDetectionCondition != null && pauseDetectionCondition.getAsBoolean();
+        return pauseDetectionCondition != null && pauseDetectionCondition.getAsBoolean()
+                ? PAUSE_DETECTION_INTERVAL_NS
+                : MAX_WAIT_NS;
     }
 
     /** A wait of whole milliseconds costs the network one wake-up, and any other two. */
@@ -400,7 +395,7 @@ public final class EventLoop implements AutoCloseable {
 
     private int flushOutputs() {
         long startNs = nowNs;
-        int outputCount = flushScheduler.flushDueOutputs(mayReceiveOrders() ? MAX_WRITE_DURATION_NS : Long.MAX_VALUE);
+        int outputCount = flushScheduler.flushDueOutputs(nowNs - workStartNs);
         if (outputCount > 0) {
             stageLatencies.record(Stage.REPLY, nowNs - startNs);
         }

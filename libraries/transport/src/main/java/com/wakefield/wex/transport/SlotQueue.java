@@ -19,6 +19,9 @@ public final class SlotQueue {
     private long tailSequence;
     private long headSequenceAtLastTrim;
 
+    /** The number of a slot at offset 0. An empty queue restarts there, so a mostly empty one uses few cache lines. */
+    private long baseSequence;
+
     /** Creates a queue whose first slot will have the number {@code firstSequence}. */
     public SlotQueue(int slotLength, int initialSlotCount, long firstSequence) {
         int slotCount = BitUtil.findNextPositivePowerOfTwo(initialSlotCount);
@@ -53,7 +56,7 @@ public final class SlotQueue {
 
     /** Returns the offset of slot {@code sequence} in {@link #getBuffer()}, valid until the next {@link #addSlot}. */
     public int getOffset(long sequence) {
-        return ((int) sequence & slotMask) * slotLength;
+        return ((int) (sequence - baseSequence) & slotMask) * slotLength;
     }
 
     public int getHeadOffset() {
@@ -62,7 +65,9 @@ public final class SlotQueue {
 
     /** Adds a slot with unspecified contents and returns its offset. */
     public int addSlot() {
-        if (size() > slotMask) {
+        if (isEmpty()) {
+            baseSequence = tailSequence;
+        } else if (size() > slotMask) {
             grow();
         }
         return getOffset(tailSequence++);

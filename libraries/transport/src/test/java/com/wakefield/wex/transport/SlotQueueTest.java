@@ -44,6 +44,15 @@ class SlotQueueTest {
     }
 
     @Test
+    void shouldReuseTheFirstSlotWheneverItWasEmpty() {
+        SlotQueue queue = new SlotQueue(8, 4, 1);
+        for (int count = 1; count <= 3; count++) {
+            assertThat(queue.addSlot()).isEqualTo(queue.getOffset(count)).isZero();
+            queue.removeSlots(1);
+        }
+    }
+
+    @Test
     void shouldRefuseToRemoveMoreSlotsThanItHas() {
         SlotQueue queue = new SlotQueue(8, 4, 1);
         queue.addSlot();

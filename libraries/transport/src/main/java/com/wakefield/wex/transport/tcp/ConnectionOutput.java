@@ -5,12 +5,21 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import com.wakefield.wex.transport.OutputBuffer;
 import com.wakefield.wex.transport.Socket;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The sending half of a connection: buffers its frames, compresses them on a slow network, and writes them. */
 public final class ConnectionOutput {
+    static final long IMMEDIATELY = Long.MIN_VALUE;
+
+    /** The highest priority first. */
+    static final Comparator<ConnectionOutput> WRITE_ORDER = (left, right) -> Long.compare(right.priority, left.priority);
+
+    /** Output that misses its turn waits about this much longer. */
+    private static final long DEFERRAL_NS = MICROSECONDS.toNanos(100);
+
     /** A path that is never faster is not a LAN, so its bandwidth is taken to cost more than the CPU time of LZ4. */
     private static final long MIN_COMPRESSED_ROUND_TRIP_NS = MICROSECONDS.toNanos(400);
 
@@ -31,7 +40,9 @@ public final class ConnectionOutput {
     private int bytesSinceLastWrite;
     private long writtenBytes;
     private long writeCount;
-    private long lastWriteNs = Long.MIN_VALUE;
+    private long lastWriteNs = IMMEDIATELY;
+    private long firstClaimNs;
+    private long priority;
     private long networkRoundTripNs;
     private long recentRoundTripNs;
 
@@ -65,6 +76,9 @@ public final class ConnectionOutput {
             flushScheduled = true;
             group.scheduleFlush(this);
         }
+        if (bytesSinceLastWrite == 0) {
+ firstClaimNs = scheduler.getNowNs();
+ }
         bytesSinceLastWrite += length;
         return buffer.claim(length);
     }
@@ -155,16 +169,22 @@ public final class ConnectionOutput {
 
     /** Makes the pending output due in this iteration. */
     void expedite() {
-        lastWriteNs = Long.MIN_VALUE;
+        lastWriteNs = IMMEDIATELY;
     }
 
     /** Returns when the scheduler calls {@link #runScheduledFlush}, which is at once if that would write nothing. */
     long computeFlushTimeNs() {
-        return bytesSinceLastWrite == 0 || bytesSinceLastWrite >= FULL_BATCH_LENGTH || blocked || closed
-                ? Long.MIN_VALUE
+        boolean writesNothing = bytesSinceLastWrite == 0 || blocked || closed;
+        return writesNothing || bytesSinceLastWrite >= FULL_BATCH_LENGTH || lastWriteNs == IMMEDIATELY
+                ? IMMEDIATELY
                 : lastWriteNs
                         + group.getPolicy()
                                 .computeIntervalNs(bytesSinceLastWrite, networkRoundTripNs, recentRoundTripNs);
+    }
+
+    /** Sets the key of {@link #WRITE_ORDER} to the total wait of the pending bytes if they were deferred once more. */
+    void updatePriority() {
+        priority = bytesSinceLastWrite * ((scheduler.getNowNs() - firstClaimNs) / 2 + DEFERRAL_NS);
     }
 
     void runScheduledFlush() {

@@ -1,13 +1,29 @@
 package com.wakefield.wex.transport.tcp;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import com.wakefield.wex.transport.EventLoop;
 import java.util.ArrayDeque;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
 
 /**
  * Writes the connections of one event loop that have pending output, when a {@link FlushPolicy} allows it. Prioritized
  * connections come first and have their own policy, so the many sessions of a gateway do not delay its few links.
+ *
+ * <p>All input waits while the loop writes. So the other connections get a time slice of each iteration, in the order of
+ * their messages' total wait, and the rest of them wait for the next. See journal/edge-latency.md.
  */
 public final class FlushScheduler {
+    /** Several writes, and many times the cost of the poll that follows. */
+    private static final long MIN_SLICE_NS = MICROSECONDS.toNanos(50);
+
+    /** A loop with few connections writes all of them in each iteration, however slow its writes are. */
+    private static final int MIN_WRITE_COUNT = 4;
+
+    /** Each iteration examines every pending output, and must write enough of them for that cost to be small. */
+    private static final int MAX_DUE_COUNT_PER_WRITE = 8;
+
     private final EventLoop loop;
     private final Group prioritizedGroup = new Group(new FlushPolicy(true));
     private final Group ordinaryGroup = new Group(new FlushPolicy(false));
@@ -28,12 +44,13 @@ public final class FlushScheduler {
     }
 
     /**
-     * Writes the connections that are due, and returns their number. Those that are not prioritized get
-     * {@code maxDurationNs}; the rest of them come first in the next call.
+     * Writes connections that are due, and returns their number. The time slice grows with {@code workNs}, the duration
+     * of the iteration so far, so that a flood of input cannot starve the output.
      */
-    public int flushDueOutputs(long maxDurationNs) {
+    public int flushDueOutputs(long workNs) {
         deadlineNs = Long.MAX_VALUE;
-        return prioritizedGroup.flushDueOutputs(Long.MAX_VALUE) + ordinaryGroup.flushDueOutputs(maxDurationNs);
+        return prioritizedGroup.flushDueOutputs(Long.MAX_VALUE)
+                + ordinaryGroup.flushDueOutputs(Math.max(MIN_SLICE_NS, workNs / 2));
     }
 
     long getNowNs() {
@@ -47,6 +64,8 @@ public final class FlushScheduler {
     /** The connections that share a policy. Only those with pending output cost any work. */
     final class Group {
         private final ArrayDeque<ConnectionOutput> pendingOutputs = new ArrayDeque<>();
+        private final PriorityQueue<ConnectionOutput> dueOutputs = new PriorityQueue<>(ConnectionOutput.WRITE_ORDER);
+        private final Consumer<ConnectionOutput> rescheduler = this::scheduleFlush;
         private final FlushPolicy policy;
 
         private Group(FlushPolicy policy) {
@@ -62,27 +81,43 @@ public final class FlushScheduler {
             deadlineNs = Math.min(deadlineNs, loop.getNowNs());
         }
 
-        private int flushDueOutputs(long maxDurationNs) {
+        private int flushDueOutputs(long sliceNs) {
+            policy.advanceTo(loop.getNowNs());
+            int flushedCount = selectDueOutputs();
             long startNs = loop.getNowNs();
-            policy.advanceTo(startNs);
+            int minCount = flushedCount + Math.max(MIN_WRITE_COUNT, dueOutputs.size() / MAX_DUE_COUNT_PER_WRITE);
+            while (!dueOutputs.isEmpty() && (flushedCount < minCount || loop.getNowNs() - startNs < sliceNs)) {
+                flushOutput(dueOutputs.remove());
+                flushedCount++;
+            }
+            dueOutputs.forEach(rescheduler);
+            dueOutputs.clear();
+            return flushedCount;
+        }
+
+        /** Fills {@link #dueOutputs}, except for those that must not wait. Flushes those, and returns their number. */
+        private int selectDueOutputs() {
             int flushedCount = 0;
             for (int remainingCount = pendingOutputs.size(); remainingCount > 0; remainingCount--) {
-                if (loop.getNowNs() - startNs > maxDurationNs) {
-                    deadlineNs = Math.min(deadlineNs, loop.getNowNs());
-                    break;
-                }
                 ConnectionOutput output = pendingOutputs.remove();
                 long dueNs = output.computeFlushTimeNs();
                 if (dueNs > loop.getNowNs()) {
                     pendingOutputs.add(output);
                     deadlineNs = Math.min(deadlineNs, dueNs);
-                } else {
-                    output.runScheduledFlush();
-                    loop.refreshTime();
+                } else if (dueNs == ConnectionOutput.IMMEDIATELY) {
+                    flushOutput(output);
                     flushedCount++;
+                } else {
+                    output.updatePriority();
+                    dueOutputs.add(output);
                 }
             }
             return flushedCount;
+        }
+
+        private void flushOutput(ConnectionOutput output) {
+            output.runScheduledFlush();
+            loop.refreshTime();
         }
     }
 }

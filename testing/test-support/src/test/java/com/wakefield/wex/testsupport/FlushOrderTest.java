@@ -1,0 +1,106 @@
+package com.wakefield.wex.testsupport;
+
+import static com.wakefield.wex.testsupport.RecordingHandler.CREDENTIALS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.transport.Endpoint;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FlushOrderTest {
+    private static final int CONNECTION_COUNT = 40;
+    private static final long WRITE_COST_NS = 10_000;
+
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedProcess process = simulation.startProcess("client");
+    private final List<RecordingHandler> clients = new ArrayList<>();
+
+    /** For each iteration of the loop, the indexes of the connections that it has written, in order. */
+    private final List<List<Integer>> writesByIteration = new ArrayList<>();
+
+    @BeforeEach
+    void connect() {
+        SimulatedProcess server = simulation.startProcess("server");
+        for (int port = 1; port <= CONNECTION_COUNT; port++) {
+            Endpoint endpoint = new Endpoint("server", port);
+            clients.add(new RecordingHandler());
+            server.getLoop().listen(endpoint, ConnectionTest.OPTIONS, new RecordingHandler());
+            process.getLoop().connect(endpoint, ConnectionTest.OPTIONS, CREDENTIALS, clients.get(port - 1));
+        }
+        process.execute(() -> {});
+        simulation.runFor(Duration.ofMillis(50));
+        IntStream.range(0, CONNECTION_COUNT).forEach(this::recordWrites);
+        process.getLoop().addAgent(nowNs -> {
+            writesByIteration.add(new ArrayList<>());
+            return 0;
+        });
+    }
+
+    @Test
+    void shouldPollBetweenFewWritesAndWriteTheLargestBatchFirst() {
+        process.execute(() -> {
+            for (int index = 0; index < CONNECTION_COUNT; index++) {
+                clients.get(index).sendText("x".repeat(10 * index));
+            }
+        });
+        simulation.runFor(Duration.ofMillis(2));
+
+        assertThat(writesByIteration).allMatch(writes -> writes.size() <= 5);
+        assertThat(listWrites())
+                .isEqualTo(IntStream.range(0, CONNECTION_COUNT)
+                        .mapToObj(index -> CONNECTION_COUNT - 1 - index)
+                        .toList());
+    }
+
+    @Test
+    void shouldWriteAPrioritizedConnectionBeforeLargerBatches() {
+        clients.get(7).connection.prioritize();
+
+        process.execute(() -> clients.forEach(client -> client.sendText(client == clients.get(7) ? "" : "longer")));
+        simulation.runFor(Duration.ofMillis(2));
+
+        assertThat(listWrites()).startsWith(7).hasSize(CONNECTION_COUNT);
+    }
+
+    @Test
+    void shouldWriteMoreAfterLongWork() {
+        process.execute(() -> {
+            process.chargeCpuTime(2 * CONNECTION_COUNT * WRITE_COST_NS);
+            clients.forEach(client -> client.sendText("message"));
+        });
+        simulation.runFor(Duration.ofMillis(2));
+
+        assertThat(writesByIteration).anyMatch(writes -> writes.size() == CONNECTION_COUNT);
+    }
+
+    @Test
+    void shouldWriteAShortMessageWhileLargerBatchesSaturateTheLoop() {
+        List<RecordingHandler> busyClients = clients.subList(1, CONNECTION_COUNT);
+        process.getLoop().addAgent(nowNs -> {
+            busyClients.forEach(client -> client.sendText("message"));
+            return 1;
+        });
+        process.execute(() -> {});
+        simulation.runFor(Duration.ofMillis(20));
+
+        process.execute(() -> clients.get(0).sendText("message"));
+        simulation.runFor(Duration.ofMillis(20));
+
+        assertThat(listWrites()).contains(0);
+    }
+
+    private void recordWrites(int clientIndex) {
+        clients.get(clientIndex).connection.setWriteListener(unused -> {
+            process.chargeCpuTime(WRITE_COST_NS);
+            writesByIteration.get(writesByIteration.size() - 1).add(clientIndex);
+        });
+    }
+
+    private List<Integer> listWrites() {
+        return writesByIteration.stream().flatMap(List::stream).toList();
+    }
+}
