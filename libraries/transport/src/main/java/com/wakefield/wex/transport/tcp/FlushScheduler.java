@@ -18,8 +18,8 @@ public final class FlushScheduler {
     /** Several writes, and many times the cost of the poll that follows. */
     private static final long MIN_SLICE_NS = MICROSECONDS.toNanos(50);
 
-    /** A loop with few connections writes all of them in each iteration, however slow its writes are. */
-    private static final int MIN_WRITE_COUNT = 4;
+    /** So few pending outputs are written as they become due, however slow the writes are. */
+    private static final int MAX_UNRANKED_COUNT = 8;
 
     /** Each iteration examines every pending output, and must write enough of them for that cost to be small. */
     private static final int MAX_DUE_COUNT_PER_WRITE = 8;
@@ -50,7 +50,7 @@ public final class FlushScheduler {
     public int flushDueOutputs(long workNs) {
         deadlineNs = Long.MAX_VALUE;
         return prioritizedGroup.flushDueOutputs(Long.MAX_VALUE)
-                + ordinaryGroup.flushDueOutputs(Math.max(MIN_SLICE_NS, workNs / 2));
+                + ordinaryGroup.flushDueOutputs(Math.max(MIN_SLICE_NS, workNs / 4));
     }
 
     long getNowNs() {
@@ -85,7 +85,7 @@ public final class FlushScheduler {
             policy.advanceTo(loop.getNowNs());
             int flushedCount = selectDueOutputs();
             long startNs = loop.getNowNs();
-            int minCount = flushedCount + Math.max(MIN_WRITE_COUNT, dueOutputs.size() / MAX_DUE_COUNT_PER_WRITE);
+            int minCount = flushedCount + dueOutputs.size() / MAX_DUE_COUNT_PER_WRITE;
             while (!dueOutputs.isEmpty() && (flushedCount < minCount || loop.getNowNs() - startNs < sliceNs)) {
                 flushOutput(dueOutputs.remove());
                 flushedCount++;
@@ -95,8 +95,9 @@ public final class FlushScheduler {
             return flushedCount;
         }
 
-        /** Fills {@link #dueOutputs}, except for those that must not wait. Flushes those, and returns their number. */
+        /** Fills {@link #dueOutputs}, except for those whose order does not matter. Flushes those, and returns their number. */
         private int selectDueOutputs() {
+            boolean flushesAll = pendingOutputs.size() <= MAX_UNRANKED_COUNT;
             int flushedCount = 0;
             for (int remainingCount = pendingOutputs.size(); remainingCount > 0; remainingCount--) {
                 ConnectionOutput output = pendingOutputs.remove();
@@ -104,7 +105,7 @@ public final class FlushScheduler {
                 if (dueNs > loop.getNowNs()) {
                     pendingOutputs.add(output);
                     deadlineNs = Math.min(deadlineNs, dueNs);
-                } else if (dueNs == ConnectionOutput.IMMEDIATELY) {
+                } else if (flushesAll || dueNs == ConnectionOutput.IMMEDIATELY) {
                     flushOutput(output);
                     flushedCount++;
                 } else {
