@@ -15,7 +15,8 @@ public final class ConnectionOutput {
     static final long IMMEDIATELY = Long.MIN_VALUE;
 
     /** The highest priority first. */
-    static final Comparator<ConnectionOutput> WRITE_ORDER = (left, right) -> Long.compare(right.priority, left.priority);
+    static final Comparator<ConnectionOutput> WRITE_ORDER =
+            (left, right) -> Long.compare(right.priority, left.priority);
 
     /** Output that misses its turn waits about this much longer. */
     private static final long DEFERRAL_NS = MICROSECONDS.toNanos(100);
@@ -77,8 +78,8 @@ public final class ConnectionOutput {
             group.scheduleFlush(this);
         }
         if (bytesSinceLastWrite == 0) {
- firstClaimNs = scheduler.getNowNs();
- }
+            firstClaimNs = scheduler.getNowNs();
+        }
         bytesSinceLastWrite += length;
         return buffer.claim(length);
     }

@@ -11,8 +11,8 @@ import java.util.function.Consumer;
  * Writes the connections of one event loop that have pending output, when a {@link FlushPolicy} allows it. Prioritized
  * connections come first and have their own policy, so the many sessions of a gateway do not delay its few links.
  *
- * <p>All input waits while the loop writes. So the other connections get a time slice of each iteration, in the order of
- * their messages' total wait, and the rest of them wait for the next. See journal/edge-latency.md.
+ * <p>All input waits while the loop writes. So the other connections get a time slice of each iteration, in the order
+ * of their messages' total wait, and the rest of them wait for the next. See journal/edge-latency.md.
  */
 public final class FlushScheduler {
     /** Several writes, and many times the cost of the poll that follows. */
@@ -95,7 +95,10 @@ public final class FlushScheduler {
             return flushedCount;
         }
 
-        /** Fills {@link #dueOutputs}, except for those whose order does not matter. Flushes those, and returns their number. */
+        /**
+         * Fills {@link #dueOutputs}, except for those whose order does not matter. Flushes those, and returns their
+         * number.
+         */
         private int selectDueOutputs() {
             boolean flushesAll = pendingOutputs.size() <= MAX_UNRANKED_COUNT;
             int flushedCount = 0;
