@@ -13,6 +13,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [real-exchanges](real-exchanges.md) | How real venues partition, replicate and deduplicate, and why a partition has three replicas |
 | [order-path-design](order-path-design.md) | Batched entries, reports per session and resending after a failover, decided by calculation |
 | [order-book](order-book.md) | The matcher's data structures, cache misses and long sweeps, against exchange-core |
+| [apply-cost](apply-cost.md) | A replica's CPU time per order: batched report logging, inlining boundaries, the opening, and why half was missed |
 | [protections](protections.md) | Where collars, limits and self-trade prevention are enforced, and what they cost |
 | [immediate-mass-cancels](immediate-mass-cancels.md) | Keeping orders from trading while a mass cancel removes them, and replaying the earlier rules |
 | [auctions](auctions.md) | When an auction is sequenced, cancels that wait for it, pricing in steps, and the journaled clock |
