@@ -80,6 +80,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [feed-latency](feed-latency.md) | Feed staleness, and the subscribers that one relay carries |
 | [feed-isolation](feed-isolation.md) | Quotas, bounded work and bounded memory on the market data ports |
 | [itch-day](itch-day.md) | ITCH's system events, states and times, and their upgrade |
+| [itch-over-moldudp64](itch-over-moldudp64.md) | The full-depth feed as datagrams from relays, and its request server |
 | [feed-freshness](feed-freshness.md) | The age of a book on its reader's clock, and moves away from a lagging relay |
 | [feed-failover](feed-failover.md) | Failover within a second, and the congestion collapse that it first caused |
 | [feed-datagrams](feed-datagrams.md) | Conflated books over UDP, their repair after a loss, and the capacity of an edge relay |
