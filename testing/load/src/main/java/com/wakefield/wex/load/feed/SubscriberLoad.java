@@ -27,6 +27,7 @@ import org.agrona.CloseHelper;
 /** The market-data subscribers of a load run. Its methods may be called from any one thread at a time. */
 public final class SubscriberLoad implements AutoCloseable {
     private static final int MAX_SUBSCRIBERS_PER_THREAD = 3_000;
+    private static final int SUBSCRIPTIONS_PER_THREAD = 30_000;
 
     /** For the order sessions, and for subscribers that are failing over. */
     private static final int RESERVED_SOCKET_COUNT = 1_500;
@@ -64,7 +65,7 @@ public final class SubscriberLoad implements AutoCloseable {
                 List<SubscriberPlan> plans = groupPlans.stream()
                         .filter(plan -> plan.index() % shardCount == shardIndex)
                         .toList();
-                int threadCount = (plans.size() + MAX_SUBSCRIBERS_PER_THREAD - 1) / MAX_SUBSCRIBERS_PER_THREAD;
+                int threadCount = computeThreadCount(plans);
                 for (int index = 0; index < threadCount; index++) {
                     List<SubscriberPlan> threadPlans =
                             plans.subList(index * plans.size() / threadCount, (index + 1) * plans.size() / threadCount);
@@ -131,6 +132,15 @@ public final class SubscriberLoad implements AutoCloseable {
     public void close() {
         threads.forEach(SubscriberThread::requestStop);
         threads.forEach(SubscriberThread::waitUntilEnded);
+    }
+
+    /** Subscribers of many symbols get more threads, as far as there are CPUs. */
+    private static int computeThreadCount(List<SubscriberPlan> plans) {
+        long subscriptionCount = plans.stream().mapToLong(plan -> plan.symbols().size()).sum();
+        long maxThreadCount = Math.min(plans.size(), Runtime.getRuntime().availableProcessors());
+        return (int) Math.max(
+                (plans.size() + MAX_SUBSCRIBERS_PER_THREAD - 1) / MAX_SUBSCRIBERS_PER_THREAD,
+                Math.min(maxThreadCount, subscriptionCount / SUBSCRIPTIONS_PER_THREAD));
     }
 
     /** Returns the share of the subscribers for whose UDP socket this process has a file descriptor. */
