@@ -136,7 +136,8 @@ public final class SubscriberLoad implements AutoCloseable {
 
     /** Subscribers of many symbols get more threads, as far as there are CPUs. */
     private static int computeThreadCount(List<SubscriberPlan> plans) {
-        long subscriptionCount = plans.stream().mapToLong(plan -> plan.symbols().size()).sum();
+        long subscriptionCount =
+                plans.stream().mapToLong(plan -> plan.symbols().size()).sum();
         long maxThreadCount = Math.min(plans.size(), Runtime.getRuntime().availableProcessors());
         return (int) Math.max(
                 (plans.size() + MAX_SUBSCRIBERS_PER_THREAD - 1) / MAX_SUBSCRIBERS_PER_THREAD,
