@@ -258,7 +258,7 @@ test=gateway.OverloadDelayTest#shouldMatchMorePerIterationWhenThePrimarysBacklog
   'workCount += storage.applyUpTo(state.getSavedPosition()) + storage.applyUpTo(state.getSavedPosition());'
 test=PromotionScenarioTest#shouldNameEveryLostReportAfterTheLossOfASiteWithACrashAtEachStep \
   define_mutation take-an-interrupted-promotion-for-the-last-entry FencedJournal \
-  '== Recoveries.getRecoveryNumber(previousEpoch)' '>= Recoveries.getRecoveryNumber(previousEpoch)'
+  'forks.addFirst(entry.get());' ''
 test=BackupScenarioTest \
   define_mutation restore-without-syncing-the-copies StoredLogs \
   'output.sync();' ''

@@ -8,8 +8,10 @@ import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ClusterFile;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
+import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.SiteFile;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.SystemPlatform;
@@ -88,6 +90,15 @@ public final class AdminClient implements AutoCloseable {
 
     ConfigStore getStore() {
         return configClient.getStore();
+    }
+
+    /** Throws if the replicas' configuration is that of a standby or fenced site. */
+    void requireActiveSite() {
+        SiteFile.Role role = getVersion().getSiteRole();
+        if (role != SiteFile.Role.ACTIVE) {
+            throw new IllegalStateException(getDirectory().path() + " is a " + EnumNames.format(role)
+                    + " site; give the command at the active one, or run 'wex cluster promote'");
+        }
     }
 
     void requireNoLocalEdits() {

@@ -7,7 +7,6 @@ import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
-import com.wakefield.wex.config.EnumNames;
 import com.wakefield.wex.config.MarketCommand;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.PastDays;
@@ -75,7 +74,7 @@ public abstract class AdminSubcommand implements Callable<Integer> {
                 clusterDay -> acceptsDay(version.config().day(), clusterDay))) {
             // The local copy may not know of a promotion yet.
             if (!acceptsPassiveSite() && version.getSiteRole() != SiteFile.Role.ACTIVE) {
-                requireActiveSite(client.getVersion());
+                client.requireActiveSite();
             }
             try {
                 runCommand(client);
@@ -156,7 +155,7 @@ public abstract class AdminSubcommand implements Callable<Integer> {
     /** Like {@link #changeConfig}, but also after the end of the day, when a secret must still be revocable. */
     protected final void changeConfigUnconditionally(
             AdminClient client, Consumer<ClusterDirectory> editor, MarketCommand... commands) {
-        requireActiveSite(client.getVersion());
+        client.requireActiveSite();
         finishChange(client, client.getConfig(), client.publishConfig(editor), List.of(commands));
     }
 
@@ -204,14 +203,6 @@ public abstract class AdminSubcommand implements Callable<Integer> {
         new CompletableFuture<Boolean>()
                 .completeOnTimeout(true, seconds, TimeUnit.SECONDS)
                 .join();
-    }
-
-    private void requireActiveSite(ConfigVersion version) {
-        if (version.getSiteRole() != SiteFile.Role.ACTIVE) {
-            throw new IllegalStateException(
-                    directoryOption.getPath() + " is a " + EnumNames.format(version.getSiteRole())
-                            + " site; give the command at the active one, or run 'wex cluster promote'");
-        }
     }
 
     private void recordFailure(AdminClient client) {

@@ -5,6 +5,7 @@ import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.InputException;
 import com.wakefield.wex.config.OperatorsFile;
+import com.wakefield.wex.config.SiteFile;
 import com.wakefield.wex.transport.Credentials;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,6 +38,10 @@ public final class OperatorOption {
     public void recordCommand(Path directory, String text, Duration timeout) {
         ConfigVersion version = new ConfigStore(directory).loadPublishedVersion();
         try (AdminClient client = new AdminClient(version, selectOperator(version), timeout)) {
+            // The local copy may not know of a promotion yet.
+            if (version.getSiteRole() != SiteFile.Role.ACTIVE) {
+                client.requireActiveSite();
+            }
             client.useLocalFiles();
             new Primaries(client)
                     .recordInAvailablePartitions(text, client.getConfig().tradingDay());

@@ -71,7 +71,8 @@ public record Promotion(OperatorClient client, Request request, PrintWriter outp
         if (!states.failures().isEmpty()) {
             progress.accept("warning: " + states.describeFailures());
         }
-        progress.accept("members can cancel at this site; trading begins with 'wex admin resume --market'");
+        progress.accept(
+                "members can cancel at this site; a promotion halts the market until 'wex admin resume --market'");
     }
 
     /** A replica that is not ready only verifies its logs, which takes time in proportion to the day. */
@@ -115,15 +116,26 @@ public record Promotion(OperatorClient client, Request request, PrintWriter outp
                 request.operatorName(),
                 request.commandText());
         TextTable table = new TextTable("JOURNAL", "END_POSITION", "LOST");
+        List<String> canceledSets = new ArrayList<>();
         for (SetHandover handover : handovers) {
-            site.callNode(handover.source(), FencedNode.APPEND_FORK, fork);
+            if (site.callNode(handover.source(), FencedNode.APPEND_FORK, fork).cancelsOpenOrders()) {
+                canceledSets.add(handover.cut().replicaSet());
+            }
             table.addRow(handover.cut().replicaSet(), handover.cut().endPosition(), handover.describeLoss());
         }
         site.callNodes(site.listReplicas(), FencedNode.REQUIRE_FORK, fork);
         table.print(output);
-        output.println("open orders are " + (fork.keepsOpenOrders() ? "kept" : "canceled"));
+        output.println(describeOpenOrders(fork, canceledSets));
         output.flush();
         client.publishSite(this::raiseGeneration);
+    }
+
+    private static String describeOpenOrders(OperatorFork fork, List<String> canceledSets) {
+        if (!fork.keepsOpenOrders()) {
+            return "open orders are canceled";
+        }
+        return canceledSets.isEmpty() ? "open orders are kept"
+                : "open orders are kept, but an interrupted promotion has canceled those of " + String.join(", ", canceledSets);
     }
 
     /** Returns the journal ends of the old site's replicas that have stopped. */

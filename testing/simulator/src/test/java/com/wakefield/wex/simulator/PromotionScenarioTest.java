@@ -1,5 +1,6 @@
 package com.wakefield.wex.simulator;
 
+import org.junit.jupiter.api.Test;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -107,10 +108,10 @@ class PromotionScenarioTest {
             String movingHost = scenario.getMembers().get(0).getName();
             oldSite.setBlocked(newSite, true);
             oldSite.setBlocked(SimulatedOperator.HOST, true);
-            assertThatThrownBy(() -> runPromotion(false, Victim.COMMAND, 0))
+            assertThatThrownBy(() -> runPromotion(false))
                     .hasMessageContaining("the old site may still trade");
 
-            runPromotion(true, Victim.COMMAND, 0);
+            runPromotion(true);
             scenario.resumeAtOtherSite();
             oldSite.setBlocked(movingHost, true);
             scenario.waitUntil(
@@ -138,7 +139,7 @@ class PromotionScenarioTest {
             SimulatedSite oldSite = scenario.getActiveSite();
             oldSite.setBlocked(scenario.getOtherSite(), true);
             oldSite.setBlocked(SimulatedOperator.HOST, true);
-            runPromotion(true, Victim.COMMAND, 0);
+            runPromotion(true);
             scenario.resumeAtOtherSite();
             scenario.waitForAcceptances();
 
@@ -161,7 +162,7 @@ class PromotionScenarioTest {
                     .map(index -> SnapshotStore.getFileName(index.getEndPosition()))
                     .toList();
 
-            runPromotion(true, Victim.COMMAND, 0);
+            runPromotion(true);
 
             assertThat(replicas)
                     .zipSatisfy(
@@ -182,11 +183,29 @@ class PromotionScenarioTest {
             scenario.getSimulation().runFor(Duration.ofMillis(200));
             scenario.getActiveSite().losePower();
 
-            runPromotion(true, Victim.COMMAND, 0);
+            runPromotion(true);
             scenario.resumeAtOtherSite();
 
             assertThat(scenario.getLog().getEventCounts().keySet())
                     .noneMatch(event -> event.contains("downloading the snapshot"));
+        });
+    }
+
+    @Test
+    void shouldSayThatAnInterruptedPromotionHasCanceledTheOrdersThatItsRepetitionKeeps() {
+        runScript(60, () -> {
+            scenario.getActiveSite().losePower();
+            IntConsumer interrupter = step -> {
+                if (output.toString().contains("open orders are canceled")) {
+                    throw new IllegalStateException("interrupted");
+                }
+            };
+            assertThatThrownBy(() -> runPromotion(true, false, interrupter)).hasMessage("interrupted");
+
+            runPromotion(true, true, step -> {});
+
+            assertThat(output.toString()).contains("an interrupted promotion has canceled those of partition-0");
+            scenario.resumeAtOtherSite();
         });
     }
 
@@ -204,7 +223,7 @@ class PromotionScenarioTest {
         assertThat(scenario.listVoidReceipts()).isNotEmpty();
         output.getBuffer().setLength(0);
 
-        runPromotion(false, Victim.COMMAND, 0);
+        runPromotion(false);
 
         assertThat(output.toString()).contains("open orders are kept");
         scenario.resumeAtOtherSite();
@@ -216,7 +235,11 @@ class PromotionScenarioTest {
         output.getBuffer().setLength(0);
         hasCrashed = false;
         try {
-            runPromotion(isOldSiteLost, victim, crashStep);
+            runPromotion(isOldSiteLost, false, step -> {
+if (step == crashStep) {
+scheduleCrash(victim);
+}
+});
         } catch (OperationException | IllegalStateException e) {
             assertThat(hasCrashed).as(e::toString).isTrue();
             scenario.getSimulation().runFor(Duration.ofMillis(100));
@@ -227,28 +250,23 @@ class PromotionScenarioTest {
             scenario.getSimulation()
                     .runFor(Duration.ofMillis(
                             scenario.getSimulation().getRandom().nextInt(100, 3_000)));
-            runPromotion(isOldSiteLost, victim, 0);
+            runPromotion(isOldSiteLost);
         }
         // The crash may follow the last step.
         scenario.getSimulation().runFor(Duration.ofMillis(10));
     }
 
-    /** A {@code crashStep} of 0 is never reached. */
-    private void runPromotion(boolean isOldSiteFenced, Victim victim, int crashStep) {
-        Promotion.Request request = new Promotion.Request(
-                isOldSiteFenced,
-                false,
-                SimulatedOperator.TIMEOUT,
-                scenario.getSimulation().getRandom().nextLong(),
-                "operator",
-                "promote");
+    private void runPromotion(boolean isOldSiteFenced) {
+        runPromotion(isOldSiteFenced, false, step -> {});
+    }
+
+    private void runPromotion(boolean isOldSiteFenced, boolean keepsOpenOrders, IntConsumer faultInjector) {
+        Promotion.Request request = new Promotion.Request(isOldSiteFenced, keepsOpenOrders, SimulatedOperator.TIMEOUT, scenario.getSimulation().getRandom().nextLong(), "operator", "promote");
         IntConsumer stepListener = step -> {
             if (!isOldSiteFenced) {
                 assertOneActiveSite();
             }
-            if (step == crashStep) {
-                scheduleCrash(victim);
-            }
+            faultInjector.accept(step);
         };
         try (SimulatedOperator operator = new SimulatedOperator(scenario.getOtherSite(), stepListener)) {
             new Promotion(

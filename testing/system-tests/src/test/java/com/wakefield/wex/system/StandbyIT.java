@@ -229,6 +229,7 @@ class StandbyIT extends DisasterTestBase {
                 .contains("filled");
         waitForSite("D", "standby");
         startWex("admin open --dir D").expectFailure("D is a standby site");
+        startWex("order enter --dir D --session 1 buy 100 NEWCO 5.00").expectFailure("D is a standby site");
     }
 
     /** Starts a load of all native sessions but the first, and of subscribers, that outlasts the test. */

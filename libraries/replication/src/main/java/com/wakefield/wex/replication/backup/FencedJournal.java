@@ -1,5 +1,14 @@
 package com.wakefield.wex.replication.backup;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.Booleans;
+import com.wakefield.wex.protocol.codec.BooleanType;
+import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.protocol.LogRecord;
@@ -41,7 +50,11 @@ public final class FencedJournal {
         try (SegmentFiles files = openFiles()) {
             long endPosition = index.getEndPosition();
             RecordBuffer first = new RecordBuffer(LogRecord.MAX_LENGTH);
-            long lastEntryNs = findLastTimestampNs(files, endPosition);
+            // The time of a fork would hide the loss that precedes it.
+            Deque<LogRecord> forks = readLastForks(files);
+            long lastEntryNs = JournalTail.findLastEntry(files, forks.isEmpty() ? endPosition : forks.getFirst().getPosition())
+                    .map(LogRecord::getTimestampNs)
+                    .orElse(0L);
             long firstEntryNs =
                     first.load(files, 0, endPosition) > 0 ? first.getRecord(0).getTimestampNs() : lastEntryNs;
             return new JournalCut(identity.owner(), index.getLastEpoch(), endPosition, firstEntryNs, lastEntryNs);
@@ -92,21 +105,35 @@ public final class FencedJournal {
         DataDirectory.requireRecovery(disk, fork.recoveryNumber());
     }
 
-    /**
-     * Skips the forks of interrupted promotions, whose times would hide the loss. Returns 0 if nothing else is left.
-     */
-    private long findLastTimestampNs(SegmentFiles files, long endPosition) {
-        for (long position = endPosition; ; ) {
-            LogRecord entry = JournalTail.findLastEntry(files, position).orElse(null);
-            if (entry == null) {
-                return 0;
-            }
-            position = entry.getPosition();
-            long previousEpoch = index.getEndAt(position).lastEpoch();
-            if (Recoveries.getRecoveryNumber(entry.getEpoch()) == Recoveries.getRecoveryNumber(previousEpoch)) {
-                return entry.getTimestampNs();
+    /** Returns whether one of the forks at the end of this journal cancels the open orders. */
+    public boolean cancelsOpenOrders() {
+        List<BooleanType> choices = new ArrayList<>();
+        try (SegmentFiles files = openFiles()) {
+            for (LogRecord fork : readLastForks(files)) {
+                fork.forEachInput(new Frame(), (timestampNs, input) -> {
+                    if (input.getType() == RecoveryInputDecoder.TEMPLATE_ID) {
+                        choices.add(input.decode(new RecoveryInputDecoder()).keepsOpenOrders());
+                    }
+                });
             }
         }
+        return !choices.stream().allMatch(Booleans::decode);
+    }
+
+    /** Returns the forks that no other entry follows, oldest first. Each interrupted promotion may have left one. */
+    private Deque<LogRecord> readLastForks(SegmentFiles files) {
+        Deque<LogRecord> forks = new ArrayDeque<>();
+        Optional<LogRecord> entry = JournalTail.findLastEntry(files, index.getEndPosition());
+        while (entry.isPresent() && isFork(entry.get())) {
+            forks.addFirst(entry.get());
+            entry = JournalTail.findLastEntry(files, entry.get().getPosition());
+        }
+        return forks;
+    }
+
+    private boolean isFork(LogRecord entry) {
+        long previousEpoch = index.getEndAt(entry.getPosition()).lastEpoch();
+        return Recoveries.getRecoveryNumber(entry.getEpoch()) > Recoveries.getRecoveryNumber(previousEpoch);
     }
 
     private SegmentFiles openFiles() {

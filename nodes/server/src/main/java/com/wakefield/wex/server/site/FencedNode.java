@@ -38,8 +38,8 @@ public final class FencedNode implements ManagedNode {
             new Operation<>("append-fenced-entries", Entries.class, JournalCut.class);
 
     /** Appends the fork, which makes this journal the most advanced of its set. */
-    public static final Operation<OperatorFork, JournalCut> APPEND_FORK =
-            new Operation<>("append-fork", OperatorFork.class, JournalCut.class);
+    public static final Operation<OperatorFork, ForkEffect> APPEND_FORK =
+            new Operation<>("append-fork", OperatorFork.class, ForkEffect.class);
 
     /** See {@link FencedJournal#requireFork}. */
     public static final Operation<OperatorFork, Empty> REQUIRE_FORK =
@@ -52,6 +52,9 @@ public final class FencedNode implements ManagedNode {
 
     /** The reply to {@link #CONTAINS}. */
     public record Containment(boolean contained) {}
+
+    /** The reply to {@link #APPEND_FORK}. It includes the forks of interrupted promotions. */
+    public record ForkEffect(boolean cancelsOpenOrders) {}
 
     /** Whole journal entries. */
     public record Entries(String base64) {}
@@ -96,7 +99,7 @@ public final class FencedNode implements ManagedNode {
                         "another command has begun recovery " + fork.recoveryNumber() + " or a later one");
             }
             journal.appendFork(fork, config, node, loop.getClock().getWallClockNs());
-            return journal.readCut();
+            return new ForkEffect(journal.cancelsOpenOrders());
         });
     }
 }

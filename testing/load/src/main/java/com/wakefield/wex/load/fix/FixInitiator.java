@@ -114,6 +114,10 @@ final class FixInitiator implements FixConnector.Listener {
                 logoutText = fields.hasField(FIX44Tags.Text)
                         ? fields.getValue(FIX44Tags.Text).toString()
                         : "logged out";
+                if (logoutText.contains("ResetSeqNumFlag")) {
+                    // After a restore or a promotion. A reset would leave the requests in flight without answers.
+                    throw new ProtocolException("the exchange has lost the session's state");
+                }
                 sendLogout();
                 connector.disconnect();
             }

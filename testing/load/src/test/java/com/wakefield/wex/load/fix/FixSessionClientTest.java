@@ -139,6 +139,15 @@ class FixSessionClientTest {
         assertThat(client.isLoggedIn()).isFalse();
     }
 
+    @Test
+    void shouldFailIfTheExchangeDemandsASequenceReset() {
+        tradeOnce();
+
+        Session.lookupSession(SESSION_ID).logout("log on with ResetSeqNumFlag (141)");
+
+        assertThatThrownBy(() -> runUntil(() -> false)).hasMessageContaining("has lost the session's state");
+    }
+
     private void tradeOnce() {
         runUntil(client::isLoggedIn);
         sendOrder();
