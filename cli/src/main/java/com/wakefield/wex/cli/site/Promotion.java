@@ -134,8 +134,10 @@ public record Promotion(OperatorClient client, Request request, PrintWriter outp
         if (!fork.keepsOpenOrders()) {
             return "open orders are canceled";
         }
-        return canceledSets.isEmpty() ? "open orders are kept"
-                : "open orders are kept, but an interrupted promotion has canceled those of " + String.join(", ", canceledSets);
+        return canceledSets.isEmpty()
+                ? "open orders are kept"
+                : "open orders are kept, but an interrupted promotion has canceled those of "
+                        + String.join(", ", canceledSets);
     }
 
     /** Returns the journal ends of the old site's replicas that have stopped. */

@@ -1,6 +1,5 @@
 package com.wakefield.wex.simulator;
 
-import org.junit.jupiter.api.Test;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -23,6 +22,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -108,8 +108,7 @@ class PromotionScenarioTest {
             String movingHost = scenario.getMembers().get(0).getName();
             oldSite.setBlocked(newSite, true);
             oldSite.setBlocked(SimulatedOperator.HOST, true);
-            assertThatThrownBy(() -> runPromotion(false))
-                    .hasMessageContaining("the old site may still trade");
+            assertThatThrownBy(() -> runPromotion(false)).hasMessageContaining("the old site may still trade");
 
             runPromotion(true);
             scenario.resumeAtOtherSite();
@@ -236,10 +235,10 @@ class PromotionScenarioTest {
         hasCrashed = false;
         try {
             runPromotion(isOldSiteLost, false, step -> {
-if (step == crashStep) {
-scheduleCrash(victim);
-}
-});
+                if (step == crashStep) {
+                    scheduleCrash(victim);
+                }
+            });
         } catch (OperationException | IllegalStateException e) {
             assertThat(hasCrashed).as(e::toString).isTrue();
             scenario.getSimulation().runFor(Duration.ofMillis(100));
@@ -261,7 +260,13 @@ scheduleCrash(victim);
     }
 
     private void runPromotion(boolean isOldSiteFenced, boolean keepsOpenOrders, IntConsumer faultInjector) {
-        Promotion.Request request = new Promotion.Request(isOldSiteFenced, keepsOpenOrders, SimulatedOperator.TIMEOUT, scenario.getSimulation().getRandom().nextLong(), "operator", "promote");
+        Promotion.Request request = new Promotion.Request(
+                isOldSiteFenced,
+                keepsOpenOrders,
+                SimulatedOperator.TIMEOUT,
+                scenario.getSimulation().getRandom().nextLong(),
+                "operator",
+                "promote");
         IntConsumer stepListener = step -> {
             if (!isOldSiteFenced) {
                 assertOneActiveSite();

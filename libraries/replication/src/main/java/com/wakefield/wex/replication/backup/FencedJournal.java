@@ -1,19 +1,14 @@
 package com.wakefield.wex.replication.backup;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.util.List;
-import java.util.Optional;
-import com.wakefield.wex.protocol.Frame;
-import com.wakefield.wex.protocol.Booleans;
-import com.wakefield.wex.protocol.codec.BooleanType;
-import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.protocol.Booleans;
+import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.Recoveries;
+import com.wakefield.wex.protocol.codec.BooleanType;
 import com.wakefield.wex.protocol.codec.LogKind;
+import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
 import com.wakefield.wex.replication.DataDirectory;
 import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.replication.log.JournalEnd;
@@ -23,6 +18,11 @@ import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.replication.log.RecordBuffer;
 import com.wakefield.wex.replication.log.SegmentFiles;
 import com.wakefield.wex.transport.Disk;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * The journal of a replica at a fenced site. A promotion reads the old site's last entries from one, and appends them
@@ -52,7 +52,9 @@ public final class FencedJournal {
             RecordBuffer first = new RecordBuffer(LogRecord.MAX_LENGTH);
             // The time of a fork would hide the loss that precedes it.
             Deque<LogRecord> forks = readLastForks(files);
-            long lastEntryNs = JournalTail.findLastEntry(files, forks.isEmpty() ? endPosition : forks.getFirst().getPosition())
+            long lastEntryNs = JournalTail.findLastEntry(
+                            files,
+                            forks.isEmpty() ? endPosition : forks.getFirst().getPosition())
                     .map(LogRecord::getTimestampNs)
                     .orElse(0L);
             long firstEntryNs =
