@@ -102,6 +102,7 @@
   <sbe:message name="AppendAck" id="76" description="Sent only by a backup that counts as a copy.">
     <field name="epoch" id="1" type="int64"/>
     <field name="storedPosition" id="2" type="int64"/>
+    <field name="appliedPosition" id="3" type="OptionalInt64" sinceVersion="4"/>
   </sbe:message>
 
   <sbe:message name="SnapshotRequest" id="77">

@@ -25,6 +25,9 @@ import org.slf4j.LoggerFactory;
 final class BackupRole {
     private static final Logger LOG = LoggerFactory.getLogger(BackupRole.class);
 
+    /** An acknowledgement states the applied position too, and is repeated when only that has advanced by this much. */
+    private static final int APPLIED_ANNOUNCEMENT_LENGTH = 8 * 1024;
+
     private final ReplicaState state;
     private final PeerSet peerSet;
     private final Storage<?> storage;
@@ -43,6 +46,7 @@ final class BackupRole {
     private long primaryStoredPosition;
     private long primarySavedPosition;
     private long acknowledgedPosition;
+    private long announcedAppliedPosition;
 
     BackupRole(
             ReplicaState state,
@@ -225,13 +229,11 @@ final class BackupRole {
                         || (journal.isSyncedBeforeAck()
                                 && peer.hasRole(ReplicaRole.BACKUP)
                                 && !peer.getConnection().isWriteBlocked())) {
-                    peer.getConnection()
-                            .append(ackEncoder)
-                            .epoch(state.getEpoch())
-                            .storedPosition(storedPosition);
-                    peer.getConnection().flushIfDue();
+                    sendAck(peer);
                 }
             }
+        } else if (storage.getApplier().getPosition() - announcedAppliedPosition >= APPLIED_ANNOUNCEMENT_LENGTH) {
+            sendAck(currentPrimary);
         }
         // An entry of the current epoch in any two journals is saved, before the primary knows it.
         long sharedPosition =
@@ -239,5 +241,15 @@ final class BackupRole {
         if (journal.getIndex().isInLastEpoch(state.getEpoch(), sharedPosition)) {
             state.advanceSavedPosition(sharedPosition);
         }
+    }
+
+    private void sendAck(Peer peer) {
+        announcedAppliedPosition = storage.getApplier().getPosition();
+        peer.getConnection()
+                .append(ackEncoder)
+                .epoch(state.getEpoch())
+                .storedPosition(acknowledgedPosition)
+                .appliedPosition(announcedAppliedPosition);
+        peer.getConnection().flushIfDue();
     }
 }

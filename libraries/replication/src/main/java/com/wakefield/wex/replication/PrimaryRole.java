@@ -47,6 +47,7 @@ final class PrimaryRole {
     private final AppendEncoder appendEncoder = new AppendEncoder();
     private final EntryClock entryClock;
     private long storedPosition;
+    private long backupAppliedPosition;
     private long timedPosition;
     private long timedStartNs;
     private long electionNs;
@@ -88,6 +89,12 @@ final class PrimaryRole {
         state.setRole(ReplicaRole.BACKUP);
         journal.discardOpenEntry();
         streams.clear();
+        backupAppliedPosition = 0;
+    }
+
+    /** Returns the highest position that a backup has announced as applied in this epoch, or 0. */
+    long getBackupAppliedPosition() {
+        return backupAppliedPosition;
     }
 
     /** Returns a backup that has acknowledged {@code position}, and whose socket has accepted the whole journal. */
@@ -205,6 +212,7 @@ final class PrimaryRole {
             for (int index = 0; index < streams.size(); index++) {
                 if (streams.get(index).peer == peer) {
                     streams.get(index).acknowledgedPosition = ack.storedPosition();
+                    backupAppliedPosition = Math.max(backupAppliedPosition, ack.appliedPosition());
                 }
             }
         }

@@ -242,6 +242,14 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
         return storage.getApplier().getPosition();
     }
 
+    /**
+     * Returns how far the fastest replica has applied the journal, and so how far consumers can have the results. Only
+     * a primary knows more than its own position, and it counts a backup only up to a bounded distance from that.
+     */
+    public long getLeadingAppliedPosition() {
+        return protocol.getLeadingAppliedPosition();
+    }
+
     /** Returns the epoch of the last applied entry. */
     public long getAppliedEpoch() {
         return storage.getApplier().getEpoch();

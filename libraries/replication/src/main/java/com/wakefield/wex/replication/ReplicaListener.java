@@ -18,4 +18,9 @@ public interface ReplicaListener {
     default int getPriority() {
         return 0;
     }
+
+    /** Returns whether anything waits for this replica's own results. Otherwise, a primary may lag its backups. */
+    default boolean isAwaitingResults() {
+        return true;
+    }
 }

@@ -40,6 +40,9 @@ final class ReplicaProtocol implements PeerSet.Handler {
     /** With a larger part of the backlog per iteration, gateways would learn too late that an overload has begun. */
     private static final int BACKLOG_DIVISOR = 4;
 
+    /** About 15,000 orders. A primary that lags by this much still counts as current when it becomes a backup. */
+    private static final int MAX_PRIMARY_LAG_LENGTH = Applier.MAX_CURRENT_LAG_BYTES / 2;
+
     private final EventLoop loop;
     private final Disk disk;
     private final Storage<?> storage;
@@ -119,6 +122,12 @@ final class ReplicaProtocol implements PeerSet.Handler {
 
     long getSavedPosition() {
         return Math.max(state.getSavedPosition(), storage.getApplier().getPosition());
+    }
+
+    long getLeadingAppliedPosition() {
+        long ownPosition = storage.getApplier().getPosition();
+        long backupPosition = Math.min(primaryRole.getBackupAppliedPosition(), getSavedPosition());
+        return Math.max(ownPosition, Math.min(backupPosition, ownPosition + getAllowedLagLength()));
     }
 
     LogMaintainer getLogMaintainer() {
@@ -201,17 +210,28 @@ final class ReplicaProtocol implements PeerSet.Handler {
         return workCount;
     }
 
-    /** A backup applies one slice. A primary's iterations cost more, so it applies slices up to a length. */
+    /**
+     * A backup applies one slice. A primary's iterations cost more, so it applies slices up to a length, but none while
+     * it may lag and has input to sequence.
+     */
     private int applySavedEntries() {
         Applier<?> applier = storage.getApplier();
         long position = applier.getPosition();
-        long endPosition = position + (state.isPrimary() ? computeApplyLength(state.getSavedPosition() - position) : 0);
+        long backlogLength = getSavedPosition() - position;
+        if (loop.hasReadBacklog() && backlogLength < getAllowedLagLength()) {
+            return 0;
+        }
+        long endPosition = position + (state.isPrimary() ? computeApplyLength(backlogLength) : 0);
         int workCount = 0;
         do {
             position = applier.getPosition();
             workCount += storage.applyUpTo(state.getSavedPosition());
         } while (applier.getPosition() > position && applier.getPosition() < endPosition);
         return workCount;
+    }
+
+    private int getAllowedLagLength() {
+        return state.isPrimary() && !listener.isAwaitingResults() ? MAX_PRIMARY_LAG_LENGTH : 0;
     }
 
     private static long computeApplyLength(long backlogLength) {

@@ -250,6 +250,11 @@ public final class EventLoop implements AutoCloseable {
         return flushScheduler.hasHighLoad();
     }
 
+    /** Returns whether this iteration has left input unread in a connection with a read quota. */
+    public boolean hasReadBacklog() {
+        return frameReader.getBudget().hasBacklog();
+    }
+
     /** Runs one iteration, waiting up to {@code maxWaitNs} for work. A positive result means that more may be ready. */
     public int runOnce(long maxWaitNs) {
         runningThread = Thread.currentThread();

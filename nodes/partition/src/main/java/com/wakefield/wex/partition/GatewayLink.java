@@ -118,6 +118,10 @@ final class GatewayLink {
             connection.append(stallEncoder).stalled(Booleans.encode(stalled));
         }
         int workCount = inputReceiver.doWork() + reportSender.doWork();
+        if (nowNs >= nextAckNs && replica.getLeadingAppliedPosition() > replica.getAppliedPosition()) {
+            // The gateway must learn of a queue in this primary's socket, even while the primary applies nothing.
+            repeatAck();
+        }
         if (acknowledgedPosition != replica.getAppliedPosition()) {
             acknowledge(nowNs, matcherWaitNs);
         }

@@ -69,6 +69,16 @@ final class LinkServer implements Acceptor {
         return deliveredPosition;
     }
 
+    /** Returns whether a gateway takes its live reports from this replica. */
+    boolean isSendingReports() {
+        for (int index = 0; index < gatewayLinks.size(); index++) {
+            if (gatewayLinks.get(index).getReportSender().isLive()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     void onConfigChange(ClusterConfig newConfig) {
         gatewayRoutes.applyConfig(newConfig);
     }

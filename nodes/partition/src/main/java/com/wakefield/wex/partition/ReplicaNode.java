@@ -8,6 +8,7 @@ import com.wakefield.wex.config.Service;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.partition.admission.BacklogMonitor;
 import com.wakefield.wex.partition.admission.InputBatch;
+import com.wakefield.wex.partition.sequencing.ContinuationScheduler;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.JournalOrigin;
@@ -160,6 +161,12 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
                 }
             }
             linkServer.onServingRoleChange();
+        }
+
+        @Override
+        public boolean isAwaitingResults() {
+            int pendingWork = replica.getStateMachine().getPipeline().getPendingWork();
+            return linkServer.isSendingReports() || ContinuationScheduler.needsSteps(pendingWork);
         }
 
         @Override

@@ -55,6 +55,10 @@ final class ReportSender {
                 new ReportReplayer(loop, replica, this::sendReplayedReport, session -> sendStatus(session, true));
     }
 
+    boolean isLive() {
+        return isLive;
+    }
+
     boolean hasSessions() {
         return !sessions.isEmpty();
     }

@@ -20,6 +20,11 @@ public final class ReadBudget {
         backlogCount = 0;
     }
 
+    /** Returns whether a connection has used its whole slice in this iteration. */
+    public boolean hasBacklog() {
+        return backlogCount > 0;
+    }
+
     /** Returns for how long a connection may go on reading. */
     long getSliceNs() {
         return Math.min(MAX_SLICE_NS, BUDGET_NS / Math.max(1, Math.max(previousBacklogCount, backlogCount)));

@@ -54,7 +54,8 @@ public final class BacklogMonitor {
         long runningNs = loop.getRunningClock().getNowNs();
         heldNs += isHolding ? runningNs - pollNs : 0;
         pollNs = runningNs;
-        matcherQueue.update(replica.getSavedPosition(), replica.getAppliedPosition(), runningNs);
+        long appliedPosition = replica.getLeadingAppliedPosition();
+        matcherQueue.update(replica.getSavedPosition(), appliedPosition, runningNs);
         if (replica.getServingRole() != ReplicaRole.PRIMARY) {
             return false;
         }
@@ -62,8 +63,8 @@ public final class BacklogMonitor {
             endPosition = replica.getEndPosition();
             entries.onSend(endPosition, runningNs);
         }
-        entries.onAcknowledge(replica.getAppliedPosition(), runningNs - matcherCaughtUpNs, runningNs);
-        if (replica.getAppliedPosition() == replica.getSavedPosition()) {
+        entries.onAcknowledge(appliedPosition, runningNs - matcherCaughtUpNs, runningNs);
+        if (appliedPosition == replica.getSavedPosition()) {
             matcherCaughtUpNs = runningNs;
         }
         isOverdue = entries.isOverdue(runningNs);

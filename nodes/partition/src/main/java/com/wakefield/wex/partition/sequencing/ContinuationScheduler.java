@@ -58,13 +58,18 @@ public final class ContinuationScheduler {
             journal.accept(timerInput);
             intervalTimer.schedule(TIMER_INTERVAL_NS);
         }
-        if ((pendingWork & ~PendingWork.TIMER) != 0 && replica.getAppliedPosition() > stepPosition) {
+        if (needsSteps(pendingWork) && replica.getAppliedPosition() > stepPosition) {
             appendSteps(
                     massCancelStep,
                     (pendingWork & PendingWork.MASS_CANCEL_STEP) == 0 ? 0 : MASS_CANCEL_STEPS_PER_ENTRY);
             appendSteps(auctionStep, (pendingWork & PendingWork.AUCTION_STEP) == 0 ? 0 : AUCTION_STEPS_PER_ENTRY);
             stepPosition = replica.getEndPosition();
         }
+    }
+
+    /** Returns whether {@code pendingWork} has steps, which advance only as fast as the primary applies them. */
+    public static boolean needsSteps(int pendingWork) {
+        return (pendingWork & ~PendingWork.TIMER) != 0;
     }
 
     private void appendSteps(DirectBuffer step, int count) {
