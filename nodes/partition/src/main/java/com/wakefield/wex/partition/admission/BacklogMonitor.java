@@ -83,9 +83,10 @@ public final class BacklogMonitor {
         return Math.min(waitNs, Math.max(MAX_BURST_NS, busyNs - MAX_BURST_NS));
     }
 
-    /** Returns the standing wait of the matcher's next entry. */
+    /** Returns the standing wait for the matcher. While its queue grows, the newest entry waits longer than the oldest. */
     public long getStandingWaitNs() {
-        return computeStandingWaitNs(matcherQueue.getAgeNs(), matcherQueue.getBusyNs());
+        return computeStandingWaitNs(
+                Math.max(matcherQueue.getAgeNs(), matcherQueue.estimateDrainNs()), matcherQueue.getBusyNs());
     }
 
     /** Returns about how long a new order would wait for the matcher. */

@@ -66,10 +66,10 @@ final class MatcherQueue {
         return matcherNowNs - startNs;
     }
 
-    /** Returns how long the entries will take at the speed since the queue began, or the maximum if that is unknown. */
+    /** Returns how long the entries will take at the speed since the queue began, or their age if that is unknown. */
     long estimateDrainNs() {
         return appliedPosition == startPosition
-                ? Long.MAX_VALUE
+                ? getAgeNs()
                 : (savedPosition - appliedPosition) * (matcherNowNs - startNs) / (appliedPosition - startPosition);
     }
 }
