@@ -51,6 +51,8 @@ final class Election {
     private @Nullable Ballot preVote;
     private @Nullable Ballot ballot;
     private long nextAttemptNs;
+    private long grantedPreVoteNonce;
+    private long nextPreVoteGrantNs;
     private long grantedNonce;
     private ReplicaRole roleWhenGranted = ReplicaRole.NULL_VAL;
     private long voteDeadlineNs;
@@ -91,6 +93,7 @@ final class Election {
         if (hasLivePrimary()) {
             cancel();
             nextAttemptNs = 0;
+            nextPreVoteGrantNs = 0;
             voteDeadlineNs = 0;
         } else if (nowNs >= nextAttemptNs && !isVoteUnderWay()) {
             nextAttemptNs = nowNs + Timeouts.DEFAULTS.heartbeatIntervalNs();
@@ -333,8 +336,14 @@ final class Election {
             nextAttemptNs = 0;
             return false;
         }
-        if (!isEligible(candidate, request)) {
+        // A primary that has stepped down is a third voter, and must not let both backups pass at once.
+        boolean isRepeated = request.nonce() == grantedPreVoteNonce;
+        if (!isEligible(candidate, request) || (!isRepeated && loop.getNowNs() < nextPreVoteGrantNs)) {
             return false;
+        }
+        if (!isRepeated) {
+            grantedPreVoteNonce = request.nonce();
+            nextPreVoteGrantNs = loop.getNowNs() + Timeouts.DEFAULTS.heartbeatIntervalNs();
         }
         cancel();
         nextAttemptNs = loop.getNowNs() + candidate.getTimeoutNs();
