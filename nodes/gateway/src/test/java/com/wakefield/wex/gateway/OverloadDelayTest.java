@@ -99,6 +99,23 @@ class OverloadDelayTest {
         checkBacklogDrains(12);
     }
 
+    /** Sequencing and matching together take three quarters of the primary's time, and matching half of a backup's. */
+    @Test
+    void shouldSequenceTheBacklogOfAPausedPrimaryBeforeMatchingIt() {
+        limitCapacity(Bottleneck.MATCHER);
+        SimulatedProcess primary = exchange.getProcess(exchange.getPrimary(0));
+        primary.setReadCostNsPerByte(5);
+        EventLoop loop = exchange.getSimulation().startProcess("test").getLoop();
+        List<NodeConfig> nodes = List.of(exchange.getPrimary(0));
+        loop.createTimer(() -> exchange.pauseNodes(nodes)).schedule(MILLISECONDS.toNanos(20));
+        loop.createTimer(primary::resume).schedule(MILLISECONDS.toNanos(28));
+
+        List<Answer> answers = sendOrders(0.6, 80);
+
+        assertThat(answers.stream().filter(answer -> !answer.isAccepted()).count())
+                .isZero();
+    }
+
     private void checkBacklogDrains(int backupPauseMs) {
         SimulatedProcess primary = exchange.getProcess(exchange.getPrimary(0));
         primary.enableWriteDelay();
