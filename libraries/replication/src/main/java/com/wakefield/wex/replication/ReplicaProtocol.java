@@ -40,8 +40,8 @@ final class ReplicaProtocol implements PeerSet.Handler {
     /** With a larger part of the backlog per iteration, gateways would learn too late that an overload has begun. */
     private static final int BACKLOG_DIVISOR = 4;
 
-    /** About 6,000 orders. A primary this far behind its backups catches up in a few ms if it has to send results. */
-    private static final int MAX_PRIMARY_LAG_LENGTH = 112 * 1024;
+    /** About 15,000 orders. A primary that lags by this much still counts as current when it becomes a backup. */
+    private static final int MAX_PRIMARY_LAG_LENGTH = Applier.MAX_CURRENT_LAG_BYTES / 2;
 
     private final EventLoop loop;
     private final Disk disk;

@@ -18,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -67,7 +68,19 @@ class OverloadTest {
     }
 
     @Test
-    void shouldStopForwardingWhileThePrimaryIsFarBehindABackup() {
+    void shouldStopForwardingWhileAPrimaryThatSendsReportsIsFarBehindABackup() {
+        // A draining backup still matches, but sends no reports.
+        assertThat(measureLagOfASlowPrimary(Replica::startDrain)).isBetween(2_500L, 8_192L);
+    }
+
+    /** The primary may lag by 256 KiB more, which is 18,500 of these orders. */
+    @Test
+    void shouldStopForwardingWhileAPrimaryIsFurtherBehindABackupThanItMayLag() {
+        assertThat(measureLagOfASlowPrimary(backup -> {})).isBetween(8_192L, 8_192L + 18_500);
+    }
+
+    /** Returns the most orders that were saved and not applied. */
+    private long measureLagOfASlowPrimary(Consumer<Replica<?>> backupAction) {
         // Without its matcher thread, a replica matches only when its event loop needs the engine.
         AtomicBoolean isMatcherRunning = new AtomicBoolean(true);
         NodeConfig slowNode = exchange.getBackups(0).get(0);
@@ -83,6 +96,9 @@ class OverloadTest {
         exchange.runForMs(100);
         assertThat(exchange.getPrimary(0)).isEqualTo(slowNode);
         Replica<?> primary = ((ReplicaNode) exchange.getNode(slowNode)).getReplica();
+        exchange.getBackups(0)
+                .forEach(node -> backupAction.accept(((ReplicaNode) exchange.getNode(node)).getReplica()));
+        exchange.runForMs(100);
 
         isMatcherRunning.set(false);
         Set<Lag> lags = new LinkedHashSet<>();
@@ -94,10 +110,7 @@ class OverloadTest {
             }
         }
         exchange.waitForAnswers(member);
-
-        long maxLagCount =
-                lags.stream().mapToLong(lag -> countOrders(primary, lag)).max().orElseThrow();
-        assertThat(maxLagCount).isBetween(2_500L, 8_192L);
+        return lags.stream().mapToLong(lag -> countOrders(primary, lag)).max().orElseThrow();
     }
 
     @Test

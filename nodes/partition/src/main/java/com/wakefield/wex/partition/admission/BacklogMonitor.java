@@ -83,7 +83,9 @@ public final class BacklogMonitor {
         return Math.min(waitNs, Math.max(MAX_BURST_NS, busyNs - MAX_BURST_NS));
     }
 
-    /** Returns the standing wait for the matcher. While its queue grows, the newest entry waits longer than the oldest. */
+    /**
+     * Returns the standing wait for the matcher. While its queue grows, the newest entry waits longer than the oldest.
+     */
     public long getStandingWaitNs() {
         return computeStandingWaitNs(
                 Math.max(matcherQueue.getAgeNs(), matcherQueue.estimateDrainNs()), matcherQueue.getBusyNs());
