@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.wakefield.wex.checker.history.HistoryFile;
 import com.wakefield.wex.checker.history.HistoryWriter;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.server.cpu.CpuAffinity;
 import com.wakefield.wex.transport.Clock;
 import com.wakefield.wex.transport.DescriptorBudget;
@@ -53,10 +54,15 @@ final class SenderGroup implements AutoCloseable {
             throws IOException, InterruptedException {
         // Two sockets per session must leave some for subscribers.
         boolean keepsStandbys = 3L * sessions.size() <= DescriptorBudget.PROCESS.getSocketLimit();
+        // The launcher makes the largest heap half of the machine's memory.
+        long maxDeferredBytes = config.nodes().stream().allMatch(NodeConfig::isOnLoopback)
+                ? Runtime.getRuntime().maxMemory() / 4 / Math.max(1, settings.threadCount())
+                : 0;
         for (List<SessionPlan> plans : SessionPlan.splitByCost(sessions, settings.threadCount())) {
             if (!plans.isEmpty()) {
                 String name = "sessions-" + plans.get(0).account().session();
-                HistoryWriter history = HistoryFile.createWriter(outputDirectory, name, clock::getMonotonicNs);
+                HistoryWriter history =
+                        HistoryFile.createWriter(outputDirectory, name, clock::getMonotonicNs, maxDeferredBytes);
 
                 Sender sender = new Sender(config, plans, settings, keepsStandbys, history, statistics.createMeter());
                 senders.add(sender);
