@@ -43,11 +43,9 @@ final class WarmUp {
 
     /** Takes a second, or up to 12 where cores are free. Temporary files go under {@code outputDirectory}. */
     static void run(Path outputDirectory, SenderSettings settings) throws IOException, InterruptedException {
-        if (settings.spin()) {
-            ClassPreloader.initializeSocketExceptions();
-            ClassPreloader.initializePackages(
-                    Histogram.class, Symbols.class, EventLoop.class, TradingSession.class, SubscriberLoad.class);
-        }
+        ClassPreloader.initializeSocketExceptions();
+        ClassPreloader.initializePackages(
+                Histogram.class, Symbols.class, EventLoop.class, TradingSession.class, SubscriberLoad.class);
         Path directory = Files.createTempDirectory(outputDirectory, "warm-up");
         LoadOptions options = LoadOptions.parse(
                 "--output=" + directory,
