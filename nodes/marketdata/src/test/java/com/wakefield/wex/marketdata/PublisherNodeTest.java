@@ -1,5 +1,6 @@
 package com.wakefield.wex.marketdata;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.ClusterDay;
@@ -38,6 +39,18 @@ class PublisherNodeTest {
         feed.tradeFor(200);
 
         assertThat(getSubscriberCounts()).containsExactly(0, 1, 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2,1", "15,0"})
+    void shouldLeaveABackupOnlyIfItIsClearlySlowerThanTheOther(int delayMs, int expectedSubscriberCount) {
+        VerifyingSubscriber subscriber = feed.subscribeToAll(0, 10, 0);
+        feed.simulation.getNetwork().getLink("replica-0-1", PUBLISHER).setFixedDelayNs(MILLISECONDS.toNanos(delayMs));
+
+        feed.tradeFor(1_000);
+
+        assertThat(getSubscriberCounts()).containsExactly(0, expectedSubscriberCount, 2 - expectedSubscriberCount);
+        assertThat(subscriber.staleCount).isZero();
     }
 
     @Test

@@ -26,6 +26,7 @@ import com.wakefield.wex.transport.Connector;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
+import com.wakefield.wex.transport.liveness.ExponentialBackoff;
 import com.wakefield.wex.transport.liveness.LagDetector;
 import com.wakefield.wex.transport.liveness.Timeouts;
 import java.util.ArrayList;
@@ -38,7 +39,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Streams a replica set's saved journal entries from one replica at a time. It watches the status and the saved
  * position of all three, prefers a backup of the newest epoch so that the primary does no work for it, and resumes
- * elsewhere at the same position when its source fails or falls behind.
+ * elsewhere at the same position when its source fails, falls behind or is slower than another backup.
  *
  * <p>A start position comes from a file, which may be of another history. So the follower first reads the entry before
  * it again. Until that has matched, it tells no node that it has seen an entry, except {@code earlierSeenEntry}.
@@ -94,6 +95,7 @@ public final class JournalFollower {
     private final SavedEntriesDecoder entriesDecoder = new SavedEntriesDecoder();
     private final LinkProbeEncoder probeEncoder = new LinkProbeEncoder();
     private final LagDetector lagDetector = new LagDetector(MAX_CURRENT_LAG_NS);
+    private final ExponentialBackoff moveBackoff = ExponentialBackoff.createForMoves();
     private final @Nullable BatchCompressor compressor;
     private final LogRecord entry = new LogRecord();
     private @Nullable ReplicaLink source;
@@ -191,7 +193,7 @@ public final class JournalFollower {
             choiceIndex++;
             dropSource();
         }
-        ReplicaLink preferred = findPreferredLink();
+        ReplicaLink preferred = choosePreferredLink();
         if (preferred != null && preferred != source) {
             dropSource();
             subscribeTo(preferred);
@@ -206,18 +208,24 @@ public final class JournalFollower {
         return highestPosition;
     }
 
-    private @Nullable ReplicaLink findPreferredLink() {
+    private @Nullable ReplicaLink choosePreferredLink() {
         List<ReplicaLink> serving =
                 links.stream().filter(ReplicaLink::isServing).toList();
         long bestRank = serving.stream().mapToLong(ReplicaLink::getRank).max().orElse(0);
         List<ReplicaLink> best =
                 serving.stream().filter(link -> link.getRank() == bestRank).toList();
+        for (int index = 0; index < best.size() && best.contains(source); index++) {
+            if (best.get(index).leadMeter.hasClearLead() && moveBackoff.tryStartAttempt(loop.getNowNs())) {
+                choiceIndex = index;
+            }
+        }
         return best.isEmpty() ? null : best.get(choiceIndex % best.size());
     }
 
     private void subscribeTo(ReplicaLink link) {
         LOG.info("{}: following {} ({}) from position {}", name, link.replicaName, link.role, position);
         source = link;
+        links.forEach(each -> each.leadMeter.reset());
         lastProgressNs = loop.getNowNs();
         DirectBuffer ids = HistoryIds.encodePayload(historyIds);
         link.connector
@@ -275,6 +283,7 @@ public final class JournalFollower {
             }
         }
         link.savedPosition = entries.savedPosition();
+        measureLeads(link);
         if (isStartVerified() || link.role != ReplicaRole.PRIMARY || link.savedPosition >= start.position()) {
             link.missingStartDeadlineNs = Long.MAX_VALUE;
         } else if (loop.getNowNs() < link.missingStartDeadlineNs) {
@@ -300,6 +309,16 @@ public final class JournalFollower {
         updateCurrent();
     }
 
+    /** A backlog, a pause of reading or compression would delay the entries of any source. */
+    private void measureLeads(ReplicaLink reporter) {
+        if (reporter != source && current && readEnabled && compressor == null) {
+            reporter.leadMeter.onReport(reporter.savedPosition, loop.getNowNs());
+        }
+        for (int index = 0; index < links.size(); index++) {
+            links.get(index).leadMeter.onFollowerPosition(position, loop.getNowNs());
+        }
+    }
+
     private void rejectStart(ReplicaLink link) {
         // The set halts unless a recovery has voided the entry or it is from a copy of the cluster. Until then
         // the checkpoint is the only evidence.
@@ -317,6 +336,7 @@ public final class JournalFollower {
     private final class ReplicaLink implements ConnectionHandler {
         private final String replicaName;
         private final Connector connector;
+        private final LeadMeter leadMeter = new LeadMeter();
         private ReplicaRole role = ReplicaRole.RECOVERING;
         private List<Long> historyIds = List.of();
         private long epoch;
