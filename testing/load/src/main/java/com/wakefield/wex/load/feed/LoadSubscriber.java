@@ -39,11 +39,13 @@ final class LoadSubscriber implements FeedListener {
 
     private int imageCount;
 
-    private List<Book> finalBooks = List.of();
+    private List<FinalBook> finalBooks = List.of();
     private boolean stalled;
 
     /** The wall-clock time at which load last eased or reading last resumed, or 0. */
     private long catchUpStartNs;
+
+    record FinalBook(long symbol, long sequence, long timestampNs, boolean isStale) {}
 
     LoadSubscriber(SubscriberThread thread, SubscriberPlan plan, FeedOptions options) {
         this.thread = thread;
@@ -88,15 +90,20 @@ final class LoadSubscriber implements FeedListener {
     }
 
     /** Returns the books as they were at {@link #close}. */
-    Stream<Book> getBooks() {
+    Stream<FinalBook> getBooks() {
         return finalBooks.stream();
     }
 
-    void close() {
+    /** The thread has read until {@code endNs}. The books age while it closes its other subscribers. */
+    void close(long endNs) {
         thread.recordUnreadTime();
         recordReadingStopped();
         finalBooks = findBooks()
-                .map(book -> new Book(book.getSymbol()).copyFrom(book))
+                .map(book -> new FinalBook(
+                        book.getSymbol(),
+                        book.getSequence(),
+                        book.getTimestampNs(),
+                        book.isMarkedStale() || endNs > book.getExpiryNs()))
                 .toList();
         statistics.datagramSubscriberCount += client.usesDatagrams() ? 1 : 0;
         client.close();

@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.wakefield.wex.checker.history.History;
-import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.FeedTransport;
 import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.load.feed.LoadSubscriber.FinalBook;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.server.cpu.CpuAffinity;
 import com.wakefield.wex.transport.DescriptorBudget;
@@ -159,13 +159,13 @@ public final class SubscriberLoad implements AutoCloseable {
 
     // Ignores events after loadEndNs, which other clients of the cluster may still be causing.
     private long countLaggingBooks() {
-        List<Book> books = threads.stream().flatMap(SubscriberThread::getBooks).toList();
+        List<FinalBook> books =
+                threads.stream().flatMap(SubscriberThread::getBooks).toList();
         Map<Long, Long> newestSequences = books.stream()
-                .filter(book -> book.getTimestampNs() <= loadEndNs)
-                .collect(Collectors.toMap(Book::getSymbol, Book::getSequence, Math::max));
+                .filter(book -> book.timestampNs() <= loadEndNs)
+                .collect(Collectors.toMap(FinalBook::symbol, FinalBook::sequence, Math::max));
         return books.stream()
-                .filter(book ->
-                        book.isStale() || book.getSequence() < newestSequences.getOrDefault(book.getSymbol(), 0L))
+                .filter(book -> book.isStale() || book.sequence() < newestSequences.getOrDefault(book.symbol(), 0L))
                 .count();
     }
 

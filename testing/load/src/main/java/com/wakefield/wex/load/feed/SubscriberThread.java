@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.checker.history.HistoryFile;
 import com.wakefield.wex.checker.history.HistoryWriter;
-import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.FeedTransport;
 import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.Account;
@@ -152,7 +151,7 @@ final class SubscriberThread {
         return statistics;
     }
 
-    Stream<Book> getBooks() {
+    Stream<LoadSubscriber.FinalBook> getBooks() {
         return subscribers.stream().flatMap(LoadSubscriber::getBooks);
     }
 
@@ -234,7 +233,8 @@ final class SubscriberThread {
             loop.createTimer(this::recordInterruptions).scheduleRepeating(MONITOR_INTERVAL_NS);
             loop.execute(this::connectMoreSubscribers);
             loop.runUntil(() -> stopped, 0);
-            subscribers.forEach(LoadSubscriber::close);
+            long endNs = loop.refreshTime();
+            subscribers.forEach(subscriber -> subscriber.close(endNs));
         }
     }
 
