@@ -69,7 +69,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [rebuild](rebuild.md) | Rebuilding a wiped replica at the peak rate |
 | [day-length](day-length.md) | Restarts, recoveries and exports that took time per message of the day |
 | [partition-recovery](partition-recovery.md) | Resuming a partition that has lost saved entries without reusing numbers |
-| [backup-and-standby](backup-and-standby.md) | One follower for backups and a second site, the consistent cut, and promotion |
+| [backup-and-standby](backup-and-standby.md) | One follower for backups and a second site, the consistent cut, promotion and its time, and the site token |
 
 ## Market data
 

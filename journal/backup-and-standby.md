@@ -46,7 +46,19 @@ configuration: a replica that later lost its disk would have appended it again a
 
 The old site rejoins by the standby's own rule, mirroring a site of a higher generation, so there is no command for it. It keeps its data if the successor has its last entry.
 
-Not built: halting a replaced site when a member shows its successor's token. A site that reaches members but not its successor relies on the operator's fence.
+## The site token
+
+A site that reaches members but not its successor used to rely on the operator's fence alone. Now each login gets the site's generation with an HMAC, and the client library shows the last one at its next connection.
+Signing only the generation was rejected: a rehearsal's restored copy has the same secret, and its token would have fenced the real exchange. So `site.toml` has a random ID, which a restore drops.
+The gateway closes the connection instead of rejecting the login, which would end the session. It asks its replicas to fence on the condition that their generation is lower, since it may itself have missed a switch back.
+The library does not carry the token to other gateways unasked, so the old site trades until some member reconnects to it.
+
+## In the simulator
+
+The steps of `wex cluster promote` are behind `OperatorClient`, so the simulator runs them against the production `SiteMonitor` and nodes. The configuration store is a model, because the real one syncs about 25 files for each change.
+One run crashes at step 1, repeats the command, switches back with a crash at step 2, and so on. 12 further sets of seeds passed. FIX shards and the restore's configuration files are left to the system tests.
+
+Listing the steps showed two wrong statements of a repeated command. It took its own first fork for the last surviving entry, and so printed no loss. And it said that open orders were kept, although that fork had canceled them.
 
 ## Measurements
 
@@ -62,5 +74,35 @@ One partition at a steady 300,000 messages/s, on 12 CPUs of a heavily loaded vir
 The noise hides any cost below a factor of two, so these runs do not show that it is under 5%. With 40 ms round trips in simulated time, the lag stays under 100 ms.
 A backup of 525 MB of journal under that load took 17 s and 372 MB.
 
-One promotion after 637 MB of journal took 35 s: 10 s waiting for a snapshot in progress to end, 7 s of warm-up, and 11 s replaying from the last snapshot, or from the start on a replica that had none yet.
-The wait could be shorter, but it also keeps a stalled journal write from landing behind the fork. Handing the standby's state machine to the new replica would save the replay, and warming up as a standby the rest.
+### With 40 ms between the sites
+
+`benchmarks/standby SCENARIO 750000` puts a delaying proxy between the sites. Both sites, the proxy and the generator shared 16 CPUs and one disk, on a host with a load average of 80, so the generator fell seconds behind and
+reached 400,000 to 750,000 messages/s. The proxy loses no packets and has no congestion window.
+
+| | Measured |
+|---|---|
+| Lag at the peak, median and maximum, ms | 107 and 512, 47 and 124, 47 and 124, 77 and 302, 50 and 74, 55 and 693 |
+| Catching up under that load, after a cut of 9.4 s | 5.0 s |
+| CPU time of the active site and the generator, µs per message, with the standby on other CPUs (`benchmarks/surge-costs 750000 15`) | 18.2 and 18.2 without, 18.5 and 18.0 with it. Compressing for the standby takes 0.32, or 1.7% |
+| Median latency in those runs, ms | 17 and 7.6 without, 7.4 and 819 with it. The hypervisor withheld 0.66 cores in the last |
+
+Polling loops hide a part of any cost, and the latencies show only the host's noise. The cost at the full surge on a quiet machine is still unmeasured.
+
+### The time of a promotion
+
+The first one, after 637 MB of journal, took 35 s: 10 s waiting for a snapshot in progress to end, 7 s of warm-up, and 11 s replaying from the last snapshot. These are single runs of `benchmarks/standby kill`:
+
+| Change | Journal of a partition | Until the command ends |
+|---|---|---|
+| None | 103 MB | 35.3 s |
+| A standby warms up at its start. When fenced, it abandons a snapshot in progress and saves its live state | 97 and 69 MB | 19.3 and 17.2 s |
+| The command evens out the three journals | 70 MB | 11.7 s |
+| The same, later in the day | 394 MB | 13.4 s |
+
+Handing the state machine to the new replica in memory was the first plan. The snapshot was 9 MB, loads in under a second, and also survives a crash in the promotion.
+It had a cost that was not foreseen: two replicas that lacked 21 kB were behind their primary's snapshot, and spent 5 s downloading and installing it.
+
+Of the 11.7 s, 3.9 were the command's start and its 3 s wait for the old site, 4.6 were two changes of the configuration, for which 17 nodes shared one lock and a busy disk, 1.1 the snapshot and the fork, and 2.1 the start and the election.
+A shorter wait would more often turn a slow old site into a lost one.
+
+In a rehearsal from the release archive, `wex check` found a load run across a promotion safe, but a subscriber that had not been reading needed 4.9 s to catch up at the new site, against the promised second. The cause is not known.
