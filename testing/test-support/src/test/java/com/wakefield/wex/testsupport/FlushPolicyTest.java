@@ -31,9 +31,9 @@ class FlushPolicyTest {
     void shouldCombineWritesAtBothEndsOfASlowLink(String serverHost) {
         Link link = connect(serverHost, FAR_LATENCY_NS, 1).get(0);
 
-        // One connection settles at an interval of about 300 µs.
-        assertThat(countWrites(clientProcess, List.of(link.client))).isBetween(125, 185);
-        assertThat(countWrites(link.serverProcess, List.of(link.server))).isBetween(125, 185);
+        // One connection settles at an interval of about 330 µs.
+        assertThat(countWrites(clientProcess, List.of(link.client))).isBetween(105, 155);
+        assertThat(countWrites(link.serverProcess, List.of(link.server))).isBetween(105, 155);
         assertAllMessagesArrived();
     }
 
@@ -56,12 +56,37 @@ class FlushPolicyTest {
     }
 
     @Test
-    void shouldWriteFiftyBusySessionsOnASlowNetworkAbout25000TimesASecond() {
+    void shouldWriteFiftyBusySessionsOnASlowNetworkAbout21000TimesASecond() {
         connect("server", FAR_LATENCY_NS, 50);
 
         assertThat(countWrites(clientProcess, getClients()))
                 .as("writes in 40 ms")
-                .isBetween(900, 1_100);
+                .isBetween(750, 930);
+    }
+
+    @Test
+    void shouldFollowTheUsualRoundTripOfANetworkThatWasOnceFast() {
+        Link link = connect("server", NEAR_LATENCY_NS, 1).get(0);
+        simulation.getNetwork().getLink("client", "server").setLatencyNs(2 * FAR_LATENCY_NS);
+        for (int round = 0; round < 50; round++) {
+            countWrites(clientProcess, getClients());
+        }
+
+        assertThat(countWrites(clientProcess, List.of(link.client))).isBetween(105, 155);
+    }
+
+    @Test
+    void shouldWriteSessionsOnASlowNetworkInBursts() {
+        connect("server", FAR_LATENCY_NS, 50);
+        countWrites(clientProcess, getClients());
+        List<Long> writeTimesNs = new ArrayList<>();
+        getClients()
+                .forEach(client ->
+                        client.connection.setWriteListener(unused -> writeTimesNs.add(simulation.getNowNs())));
+
+        countWrites(clientProcess, getClients());
+
+        assertThat(writeTimesNs.stream().distinct().count()).isLessThan(writeTimesNs.size() / 3);
     }
 
     @ParameterizedTest

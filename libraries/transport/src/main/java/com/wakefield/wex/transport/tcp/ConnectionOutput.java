@@ -21,8 +21,8 @@ public final class ConnectionOutput {
     /** Output that misses its turn waits about this much longer. */
     private static final long DEFERRAL_NS = MICROSECONDS.toNanos(100);
 
-    /** A path that is never faster is not a LAN, so its bandwidth is taken to cost more than the CPU time of LZ4. */
-    private static final long MIN_COMPRESSED_ROUND_TRIP_NS = MICROSECONDS.toNanos(400);
+    /** Includes the waits for two busy event loops. */
+    private static final long MAX_LAN_ROUND_TRIP_NS = MICROSECONDS.toNanos(400);
 
     /** The cost of a longer write is that of its bytes, so waiting for more would save nothing. */
     private static final int FULL_BATCH_LENGTH = 32 * 1024;
@@ -44,8 +44,8 @@ public final class ConnectionOutput {
     private long lastWriteNs = IMMEDIATELY;
     private long firstClaimNs;
     private long priority;
-    private long networkRoundTripNs;
-    private long recentRoundTripNs;
+    private long networkDelayNs;
+    private long lowestRoundTripNs;
 
     /** The connection's reactions to the outcome of a write. */
     public interface Owner {
@@ -160,12 +160,13 @@ public final class ConnectionOutput {
         closed = true;
     }
 
-    /** {@code lowestNs} is that of the network, and {@code recentNs} also shows a peer that has become slow. */
-    void setRoundTrips(long lowestNs, long recentNs) {
+    /** Both are of the recent samples. Only the median shows the cost of a virtual network's packets. */
+    void setRoundTrips(long lowestNs, long medianNs) {
         // Between two saturated loops, even loopback can have a long round trip in every sample.
-        networkRoundTripNs = socket.isLoopback() ? 0 : lowestNs;
-        recentRoundTripNs = recentNs;
-        compressor = networkRoundTripNs >= MIN_COMPRESSED_ROUND_TRIP_NS ? compressorSupplier.get() : null;
+        networkDelayNs = socket.isLoopback() ? 0 : Math.max(0, medianNs - MAX_LAN_ROUND_TRIP_NS);
+        lowestRoundTripNs = lowestNs;
+        // Beyond a LAN, bandwidth is taken to cost more than the CPU time of LZ4.
+        compressor = networkDelayNs > 0 && lowestNs >= MAX_LAN_ROUND_TRIP_NS ? compressorSupplier.get() : null;
     }
 
     /** Makes the pending output due in this iteration. */
@@ -176,11 +177,12 @@ public final class ConnectionOutput {
     /** Returns when the scheduler calls {@link #runScheduledFlush}, which is at once if that would write nothing. */
     long computeFlushTimeNs() {
         boolean writesNothing = bytesSinceLastWrite == 0 || blocked || closed;
-        return writesNothing || bytesSinceLastWrite >= FULL_BATCH_LENGTH || lastWriteNs == IMMEDIATELY
-                ? IMMEDIATELY
-                : lastWriteNs
-                        + group.getPolicy()
-                                .computeIntervalNs(bytesSinceLastWrite, networkRoundTripNs, recentRoundTripNs);
+        if (writesNothing || bytesSinceLastWrite >= FULL_BATCH_LENGTH || lastWriteNs == IMMEDIATELY) {
+            return IMMEDIATELY;
+        }
+        FlushPolicy policy = group.getPolicy();
+        long dueNs = lastWriteNs + policy.computeIntervalNs(bytesSinceLastWrite, networkDelayNs, lowestRoundTripNs);
+        return networkDelayNs == 0 ? dueNs : policy.alignToBurst(Math.max(dueNs, firstClaimNs), networkDelayNs);
     }
 
     /** Sets the key of {@link #WRITE_ORDER} to the total wait of the pending bytes if they were deferred once more. */

@@ -35,8 +35,11 @@ final class FlushPolicy {
     /** The wait of an order in the client counts against its deadline, which is at least the queue limit. */
     private static final long MAX_ORDINARY_INTERVAL_NS = 2 * MAX_PRIORITIZED_INTERVAL_NS;
 
-    /** At the highest load that a slow network bears, about 0.15, the interval is then one round trip. */
-    private static final int NETWORK_ROUND_TRIP_WEIGHT = 6;
+    /** At the highest load that a slow network bears, about 0.12, the interval is then one round trip. */
+    private static final int NETWORK_DELAY_WEIGHT = 9;
+
+    /** A tenth of that interval, rounded to a power of 2. */
+    private static final long MAX_BURST_PERIOD_NS = 1 << 18;
 
     /** Several usual intervals, so that one burst does not delay what follows it. */
     private static final double AVERAGING_TIME_NS = 4.0 * MAX_PRIORITIZED_INTERVAL_NS;
@@ -70,14 +73,23 @@ final class FlushPolicy {
     /**
      * A longer path means a costlier packet, and a delay matters less beside it.
      *
-     * @param networkRoundTripNs the lowest ever
-     * @param recentRoundTripNs the lowest recent one, which also shows a peer that has become slow
+     * @param networkDelayNs the usual round trip beyond that of a LAN
+     * @param lowestRoundTripNs the lowest recent one, which also shows a peer that has become slow
      */
-    long computeIntervalNs(int batchLength, long networkRoundTripNs, long recentRoundTripNs) {
-        long pathIntervalNs = NETWORK_ROUND_TRIP_WEIGHT * networkRoundTripNs + recentRoundTripNs;
+    long computeIntervalNs(int batchLength, long networkDelayNs, long lowestRoundTripNs) {
+        long pathIntervalNs = NETWORK_DELAY_WEIGHT * networkDelayNs + lowestRoundTripNs;
         long weight = Math.max(batchLength, prioritized ? MIN_PRIORITIZED_BATCH_LENGTH : SMALL_BATCH_LENGTH);
         double localIntervalNs = (double) (FULL_LOAD_INTERVAL_NS * SMALL_BATCH_LENGTH) / weight;
         long intervalNs = (long) (load * (localIntervalNs + pathIntervalNs)) - IDLE_ALLOWANCE_NS;
         return Math.max(0, Math.min(intervalNs, prioritized ? MAX_PRIORITIZED_INTERVAL_NS : MAX_ORDINARY_INTERVAL_NS));
+    }
+
+    /**
+     * Rounds {@code dueNs} up to a grid that all connections share, so that a tunnel wakes up once for several packets.
+     * The period is a power of 2, and so the grids of different delays coincide.
+     */
+    long alignToBurst(long dueNs, long networkDelayNs) {
+        long periodNs = Long.highestOneBit(Math.min(MAX_BURST_PERIOD_NS, (long) (2 * load * networkDelayNs)));
+        return periodNs < IDLE_ALLOWANCE_NS ? dueNs : (dueNs + periodNs - 1) & -periodNs;
     }
 }

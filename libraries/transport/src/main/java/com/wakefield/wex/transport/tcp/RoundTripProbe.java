@@ -4,7 +4,7 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.HeartbeatDecoder;
 import com.wakefield.wex.protocol.codec.HeartbeatEncoder;
 import com.wakefield.wex.transport.Connection;
-import com.wakefield.wex.transport.RoundTripEstimator;
+import java.util.Arrays;
 
 /**
  * Measures the round-trip time of a connection, at both ends. A probe is a heartbeat whose {@code replyCount} is the
@@ -18,6 +18,9 @@ public final class RoundTripProbe {
     /** The first samples can all include a delay at start-up. */
     private static final int MIN_SAMPLE_COUNT = 3;
 
+    /** Their median is not moved by a few pauses. */
+    private static final int MAX_SAMPLE_COUNT = 7;
+
     /** After the first samples, probes add only a few percent to a connection's packets, and none to an idle one's. */
     private static final int MIN_WRITES_PER_PROBE = 64;
 
@@ -25,11 +28,12 @@ public final class RoundTripProbe {
     private final ConnectionOutput output;
     private final HeartbeatEncoder encoder = new HeartbeatEncoder();
     private final HeartbeatDecoder decoder = new HeartbeatDecoder();
-    private final RoundTripEstimator estimator = new RoundTripEstimator();
+    private final long[] samplesNs = new long[MAX_SAMPLE_COUNT];
+    private final long[] sortedSamplesNs = new long[MAX_SAMPLE_COUNT];
+    private long sampleCount;
     private boolean awaitingReply;
     private long sentNs;
     private long writeCountAtProbe;
-    private long lowestRoundTripNs = Long.MAX_VALUE;
 
     public RoundTripProbe(Connection connection, ConnectionOutput output) {
         this.connection = connection;
@@ -37,8 +41,8 @@ public final class RoundTripProbe {
     }
 
     public void startIfDue(long nowNs) {
-        boolean isDue = estimator.getSampleCount() < MIN_SAMPLE_COUNT
-                || output.getWriteCount() - writeCountAtProbe >= MIN_WRITES_PER_PROBE;
+        boolean isDue =
+                sampleCount < MIN_SAMPLE_COUNT || output.getWriteCount() - writeCountAtProbe >= MIN_WRITES_PER_PROBE;
         if (isDue && !awaitingReply) {
             sendProbe(REPLY_COUNT, nowNs);
         }
@@ -51,14 +55,20 @@ public final class RoundTripProbe {
         }
         if (awaitingReply) {
             awaitingReply = false;
-            estimator.addSample(nowNs - sentNs, nowNs);
-            lowestRoundTripNs = Math.min(lowestRoundTripNs, nowNs - sentNs);
-            if (estimator.getSampleCount() >= MIN_SAMPLE_COUNT) {
-                output.setRoundTrips(lowestRoundTripNs, estimator.getBaseRoundTripNs());
-            }
+            addSample(nowNs - sentNs);
         }
         if (replyCount > 0 && replyCount <= REPLY_COUNT) {
             sendProbe(replyCount - 1, nowNs);
+        }
+    }
+
+    private void addSample(long roundTripNs) {
+        samplesNs[(int) (sampleCount++ % MAX_SAMPLE_COUNT)] = roundTripNs;
+        int count = (int) Math.min(sampleCount, MAX_SAMPLE_COUNT);
+        if (count >= MIN_SAMPLE_COUNT) {
+            System.arraycopy(samplesNs, 0, sortedSamplesNs, 0, count);
+            Arrays.sort(sortedSamplesNs, 0, count);
+            output.setRoundTrips(sortedSamplesNs[0], sortedSamplesNs[(count - 1) / 2]);
         }
     }
 
