@@ -119,6 +119,14 @@ public final class Connection {
         outputBuffer.getBuffer().putBytes(outputOffset, frames, offset, length);
     }
 
+    /** Appends {@code frame}, and wraps {@code encoder} around the copy. */
+    public <T extends MessageEncoderFlyweight> T appendCopy(T encoder, Frame frame) {
+        int outputOffset = claim(frame.getLength());
+        outputBuffer.getBuffer().putBytes(outputOffset, frame.getBuffer(), frame.getOffset(), frame.getLength());
+        encoder.wrap(outputBuffer.getBuffer(), outputOffset + Frame.HEADER_LENGTH);
+        return encoder;
+    }
+
     /**
      * Writes whole frames now, and empties {@code frames}. Unless output is pending, it bypasses this connection's
      * buffer, which among thousands is not in the CPU cache.

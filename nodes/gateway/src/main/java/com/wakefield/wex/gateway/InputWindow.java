@@ -30,9 +30,7 @@ import org.agrona.MutableDirectBuffer;
  */
 final class InputWindow {
     private static final int ARRIVAL_OFFSET = InputSlots.FRAME_AREA_LENGTH;
-    private static final int DEADLINE_OFFSET = ARRIVAL_OFFSET + Long.BYTES;
-    private static final int EARLIER_QUEUED_OFFSET = DEADLINE_OFFSET + Long.BYTES;
-    private static final int SESSION_OFFSET = EARLIER_QUEUED_OFFSET + Long.BYTES;
+    private static final int SESSION_OFFSET = ARRIVAL_OFFSET + Long.BYTES;
     private static final int COST_OFFSET = SESSION_OFFSET + Integer.BYTES;
     private static final int SEND_TIME_OFFSET = COST_OFFSET + Integer.BYTES;
     private static final int COST_AT_SEND_OFFSET = SEND_TIME_OFFSET + Long.BYTES;
@@ -51,6 +49,8 @@ final class InputWindow {
      */
     private static final long BATCH_DURATION_NS = MICROSECONDS.toNanos(200);
 
+    private static final long OUTDATED = Long.MIN_VALUE;
+
     private final EventLoop loop;
     private final OrderLimits limits;
     private final QueueDelayController delayController = new QueueDelayController();
@@ -68,6 +68,8 @@ final class InputWindow {
     /** The next sequence number when an input last had to wait. */
     private long heldSequence;
 
+    private int usableSize;
+    private long usableSizeNs = OUTDATED;
     private long pauseCheckNs;
     private long batchStartNs;
 
@@ -102,7 +104,7 @@ final class InputWindow {
 
     /** Returns whether any session may send an input. */
     boolean hasCredit() {
-        return !isFull() && isAnswering();
+        return totalCost < getUsableSize();
     }
 
     /** Returns whether {@code session}, which has {@code pendingCount} inputs waiting, may send one. */
@@ -114,7 +116,7 @@ final class InputWindow {
                 return false;
             }
         }
-        return (!isFull() || 2L * (sessionCost + 1) * (activeSessionCount + 1) <= getSize()) && isAnswering();
+        return totalCost < getUsableSize() || 2L * (sessionCost + 1) * (activeSessionCount + 1) <= getUsableSize();
     }
 
     /**
@@ -126,12 +128,6 @@ final class InputWindow {
         int slotOffset = frames.addFrame(input, offset);
         MutableDirectBuffer buffer = inputs.getBuffer();
         buffer.putLong(slotOffset + ARRIVAL_OFFSET, arrivalNs);
-        if (frame.wrap(input, offset).getType() == OrderInputDecoder.TEMPLATE_ID) {
-            // Each copy that is sent overwrites these fields.
-            buffer.putLong(
-                    slotOffset + DEADLINE_OFFSET, frame.decode(orderDecoder).deadlineNs());
-            buffer.putLong(slotOffset + EARLIER_QUEUED_OFFSET, MICROSECONDS.toNanos(orderDecoder.queuedUs()));
-        }
         buffer.putInt(slotOffset + SESSION_OFFSET, session);
         buffer.putInt(slotOffset + COST_OFFSET, cost);
         if (session >= costsBySession.length) {
@@ -151,7 +147,7 @@ final class InputWindow {
         if (isBatchOld || connection.getPendingBytes() == 0) {
             startBatch(primary);
         }
-        appendInput(primary, slotOffset);
+        appendInput(primary, input, offset, arrivalNs);
         return inputs.getTailSequence() - 1;
     }
 
@@ -159,10 +155,13 @@ final class InputWindow {
     void resendAll(ReplicaLink primary, boolean hasBacklog) {
         if (hasBacklog) {
             congestionWindow.restart(totalCost);
+            usableSizeNs = OUTDATED;
         }
         startBatch(primary);
         for (long sequence = inputs.getHeadSequence(); sequence < inputs.getTailSequence(); sequence++) {
-            appendInput(primary, inputs.getOffset(sequence));
+            int slotOffset = inputs.getOffset(sequence);
+            long arrivalNs = inputs.getBuffer().getLong(slotOffset + ARRIVAL_OFFSET);
+            appendInput(primary, frames.getFrameBuffer(slotOffset), frames.getFrameOffset(slotOffset), arrivalNs);
         }
     }
 
@@ -208,6 +207,7 @@ final class InputWindow {
         if (latencyNs >= 0) {
             loop.getStageLatencies().record(Stage.PARTITION, latencyNs);
         }
+        usableSizeNs = OUTDATED;
         long excessNs = runningNs - sendNs - delayController.getEstimator().getBaseRoundTripNs();
         congestionWindow.onAnswer(
                 costAtSend,
@@ -230,6 +230,15 @@ final class InputWindow {
         long ownPauseNs = loop.getNowNs() - startNs - intervalNs;
         congestionWindow.onPause(ownPauseNs + Math.min(silenceNs, lateNs), runningNs);
         pauseCheckNs = loop.getNowNs();
+    }
+
+    /** Returns the size, or 0 while the partition does not answer. All inputs of one read share the result. */
+    private int getUsableSize() {
+        if (usableSizeNs != loop.getNowNs()) {
+            usableSizeNs = loop.getNowNs();
+            usableSize = isAnswering() ? getSize() : 0;
+        }
+        return usableSize;
     }
 
     private int getSize() {
@@ -259,27 +268,26 @@ final class InputWindow {
             long runningNs = loop.getRunningClock().getNowNs();
             detectPause(runningNs, loop.getEarliestArrivalNs());
             congestionWindow.onWriteBlocked(totalCost, runningNs);
+            usableSizeNs = OUTDATED;
         }
     }
 
-    private void appendInput(ReplicaLink primary, int slotOffset) {
-        MutableDirectBuffer buffer = inputs.getBuffer();
-        long arrivalNs = buffer.getLong(slotOffset + ARRIVAL_OFFSET);
-        Frame input = frame.wrap(frames.getFrameBuffer(slotOffset), frames.getFrameOffset(slotOffset));
-        if (input.getType() == OrderInputEncoder.TEMPLATE_ID) {
-            long waitNs = limits.measureWaitNs(buffer.getLong(slotOffset + EARLIER_QUEUED_OFFSET), arrivalNs);
-            long deadlineNs = buffer.getLong(slotOffset + DEADLINE_OFFSET);
-            orderEncoder.wrap(frames.getFrameBuffer(slotOffset), input.getOffset() + Frame.HEADER_LENGTH);
-            if (Requests.isCancel(input.decode(orderDecoder).request().action())) {
-                orderEncoder
-                        .queuedUs(Requests.toQueuedUs(limits.computeQueuedNs(waitNs, deadlineNs)))
-                        .deadlineNs(OrderLimits.NO_DEADLINE);
-            } else {
-                orderEncoder
-                        .queuedUs(Requests.toQueuedUs(waitNs))
-                        .deadlineNs(primary.getProber().getPeerClock().toPeerTimeNs(deadlineNs));
-            }
+    /** The copy of an order gets its wait so far, and its deadline on the primary's clock. */
+    private void appendInput(ReplicaLink primary, DirectBuffer source, int offset, long arrivalNs) {
+        if (frame.wrap(source, offset).getType() != OrderInputEncoder.TEMPLATE_ID) {
+            primary.getConnection().appendFrames(source, offset, frame.getLength());
+            return;
         }
-        primary.getConnection().appendFrames(input.getBuffer(), input.getOffset(), input.getLength());
+        frame.decode(orderDecoder);
+        long waitNs = limits.measureWaitNs(MICROSECONDS.toNanos(orderDecoder.queuedUs()), arrivalNs);
+        long deadlineNs = orderDecoder.deadlineNs();
+        boolean isCancel = Requests.isCancel(orderDecoder.request().action());
+        primary.getConnection()
+                .appendCopy(orderEncoder, frame)
+                .queuedUs(Requests.toQueuedUs(isCancel ? limits.computeQueuedNs(waitNs, deadlineNs) : waitNs))
+                .deadlineNs(
+                        isCancel
+                                ? OrderLimits.NO_DEADLINE
+                                : primary.getProber().getPeerClock().toPeerTimeNs(deadlineNs));
     }
 }
