@@ -95,7 +95,7 @@ final class InputWindow {
 
     /** Returns whether a queue or a long silence holds inputs back, and not just the restart after an outage. */
     boolean isCongested() {
-        return (isFull() && congestionWindow.hasRecentOverload()) || !isAnswering();
+        return (isFull() && congestionWindow.isOverloaded()) || !isAnswering();
     }
 
     private boolean isFull() {
@@ -208,12 +208,12 @@ final class InputWindow {
             loop.getStageLatencies().record(Stage.PARTITION, latencyNs);
         }
         usableSizeNs = OUTDATED;
-        long excessNs = runningNs - sendNs - delayController.getEstimator().getBaseRoundTripNs();
         congestionWindow.onAnswer(
                 costAtSend,
                 totalCost,
                 runningNs - sendNs,
-                congestionWindow.estimateQueuedNs(queuedNs, excessNs, runningNs),
+                delayController.getEstimator().getBaseRoundTripNs(),
+                queuedNs,
                 heldSequence > linkSequence,
                 runningNs);
     }

@@ -28,7 +28,7 @@ class NoisyClusterTest {
 
             List<Answer> answers = cluster.sendOrders(2_000, 400);
 
-            assertThat(answers.size() - countRefused(answers)).isGreaterThan(600 * 400);
+            assertThat(answers.size() - countRefused(answers)).isGreaterThan(650 * 400);
         }
     }
 
