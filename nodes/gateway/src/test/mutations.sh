@@ -51,8 +51,8 @@ test=gateway.DeadlineTest#shouldForwardToASilentPrimaryUntilTheOldestInputIsPast
   '<= OrderLimits.MAX_QUEUED_NS'
 test=gateway.OverloadDelayTest#shouldSequenceAcceptedOrdersAtMostTheQueueLimitLater \
   define_mutation forget-the-wait-at-the-gateway InputWindow \
-  'Requests.toQueuedUs(waitNs)' \
-  '0'
+  'deadlineNs) : waitNs))' \
+  'deadlineNs) : 0))'
 test=gateway.QueueLimitTest#shouldAddTheWaitsOfAllStages \
   define_mutation ignore-the-wait-that-a-member-states RequestRouter \
   'startInput(message.queuedUs(),' 'startInput(0,'
