@@ -28,6 +28,9 @@ final class SegmentPreallocator {
     private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(64 * 1024);
     private static final long FILL_INTERVAL_NS = MILLISECONDS.toNanos(2);
 
+    /** In a surge, the zeros get this fraction of the time. That is enough unless the disk has a queue. */
+    private static final int SURGE_TIME_DIVISOR = 32;
+
     private final Disk disk;
     private final SegmentDirectory directory;
     private final BackgroundFailures failures;
@@ -124,7 +127,11 @@ final class SegmentPreallocator {
                 clock.sleepUntil(clock.getMonotonicNs() + FILL_INTERVAL_NS);
             }
             previousUsedLength = usedLength;
+            long startNs = clock.getMonotonicNs();
             file.write(zeros.clear().limit((int) Math.min(zeros.capacity(), segmentLength - fileOffset)), fileOffset);
+            if (surging) {
+                clock.sleepUntil(startNs + SURGE_TIME_DIVISOR * (clock.getMonotonicNs() - startNs));
+            }
         }
     }
 
