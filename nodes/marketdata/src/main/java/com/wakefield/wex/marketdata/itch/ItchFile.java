@@ -36,9 +36,6 @@ final class ItchFile implements AutoCloseable {
     /** The fastest level that is no worse than level 1. See journal/day-length.md. */
     private static final int ZSTD_LEVEL = -1;
 
-    /** Hardly more than a copy, and ten times as fast. */
-    private static final int ZSTD_SURGE_LEVEL = -1_000;
-
     private static final int MAX_FRAME_LENGTH = (int) Zstd.compressBound(BLOCK_LENGTH);
 
     private final String name;
@@ -49,7 +46,7 @@ final class ItchFile implements AutoCloseable {
     private final LongArrayList endOffsets = new LongArrayList();
 
     // Only the appending thread uses these.
-    private final ZstdCompressCtx compressor = new ZstdCompressCtx();
+    private final ZstdCompressCtx compressor = new ZstdCompressCtx().setLevel(ZSTD_LEVEL);
     private final byte[] appendedBlock = new byte[BLOCK_LENGTH];
     private final byte[] appendedFrame = new byte[MAX_FRAME_LENGTH];
     private long indexedBlockCount;
@@ -100,8 +97,7 @@ final class ItchFile implements AutoCloseable {
      * Appends the sealed {@code block}, whatever its position and limit. While {@code surging}, CPU time counts for
      * more than space.
      */
-    void appendBlock(ByteBuffer block, boolean surging) {
-        compressor.setLevel(surging ? ZSTD_SURGE_LEVEL : ZSTD_LEVEL);
+    void appendBlock(ByteBuffer block) {
         block.duplicate().clear().get(appendedBlock);
         int length = compressor.compressByteArray(appendedFrame, 0, MAX_FRAME_LENGTH, appendedBlock, 0, BLOCK_LENGTH);
         long startOffset = getStartOffset(getBlockCount());

@@ -4,7 +4,6 @@ import static com.wakefield.wex.marketdata.itch.ItchBlocks.BLOCK_LENGTH;
 import static com.wakefield.wex.marketdata.itch.ItchBlocks.HEADER_LENGTH;
 import static java.util.Objects.requireNonNull;
 
-import com.wakefield.wex.replication.SurgeDetector;
 import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
@@ -29,7 +28,6 @@ final class ItchLog implements PacketSink, AutoCloseable {
     private static final ByteBuffer NO_PACKETS = ByteBuffer.allocate(0);
 
     private final EventLoop loop;
-    private final SurgeDetector surgeDetector = new SurgeDetector();
     private final ItchFile file;
     private final ItchBlocks format;
     private final Worker writeWorker;
@@ -190,9 +188,7 @@ final class ItchLog implements PacketSink, AutoCloseable {
         lastSealedChecksum = ItchBlocks.getChecksum(openBlock);
         ByteBuffer bytes = openBlock.slice(0, BLOCK_LENGTH);
         sealedBlockCount++;
-        surgeDetector.recordPosition(loop.getNowNs(), sealedBlockCount * BLOCK_LENGTH);
-        boolean surging = surgeDetector.isSurging(loop.getNowNs());
-        writeWorker.execute(() -> file.appendBlock(bytes, surging), this::onBlockWritten);
+        writeWorker.execute(() -> file.appendBlock(bytes), this::onBlockWritten);
         openBlock = startBlock();
         if (isBacklogged()) {
             listener.onBacklogChange(true);

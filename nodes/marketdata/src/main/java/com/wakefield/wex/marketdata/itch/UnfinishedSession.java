@@ -113,7 +113,7 @@ public final class UnfinishedSession {
 
         private void writeBlock() {
             ItchBlocks.sealBlock(block, nextSequence);
-            file.appendBlock(block, false);
+            file.appendBlock(block);
             writtenEnd = new ItchLog.Position(writtenEnd.blockCount() + 1, nextSequence, ItchBlocks.getChecksum(block));
             format.startBlock(block, nextSequence);
         }

@@ -64,7 +64,7 @@ class ItchLogTest implements ItchFeed.StorageListener {
         List<byte[]> blocks = readStoredBlocks(300);
         blocks.set(5, blocks.get(9));
         try (ItchFile file = ItchFile.openForAppend(disk, disk, 0)) {
-            blocks.forEach(block -> file.appendBlock(ByteBuffer.wrap(block), false));
+            blocks.forEach(block -> file.appendBlock(ByteBuffer.wrap(block)));
             file.sync();
         }
         ItchLog reopened = new ItchLog(
