@@ -43,6 +43,8 @@ final class ReplicaProtocol implements PeerSet.Handler {
     /** About 15,000 orders. A primary that lags by this much still counts as current when it becomes a backup. */
     private static final int MAX_PRIMARY_LAG_LENGTH = Applier.MAX_CURRENT_LAG_BYTES / 2;
 
+    private static final int LAGGING_BACKLOG_DIVISOR = 8;
+
     private final EventLoop loop;
     private final Disk disk;
     private final Storage<?> storage;
@@ -233,7 +235,11 @@ final class ReplicaProtocol implements PeerSet.Handler {
         return state.isPrimary() && !listener.isAwaitingResults() ? MAX_PRIMARY_LAG_LENGTH : 0;
     }
 
-    private static long computeApplyLength(long backlogLength) {
+    /** A primary that may lag spreads each sync's entries over the shortest iterations that keep up. */
+    private long computeApplyLength(long backlogLength) {
+        if (getAllowedLagLength() > 0) {
+            return Math.min(MAX_PRIMARY_APPLY_LENGTH, backlogLength / LAGGING_BACKLOG_DIVISOR);
+        }
         return Math.max(MIN_PRIMARY_APPLY_LENGTH, Math.min(MAX_PRIMARY_APPLY_LENGTH, backlogLength / BACKLOG_DIVISOR));
     }
 
