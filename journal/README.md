@@ -30,6 +30,8 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [order-age](order-age.md) | Measuring an order's whole wait, stopping at a stall, and sharing the window |
 | [two-order-limits](two-order-limits.md) | A queue limit on running clocks, and a deadline for everything else |
 | [primary-backlog](primary-backlog.md) | How much a primary matches per iteration, and the surge's refusals by cause |
+| [sequencing-first](sequencing-first.md) | A primary whose own matcher may lag, and admission by the fastest replica |
+| [disk-bottleneck](disk-bottleneck.md) | Where the surge's time goes, the bytes on its one disk, and matcher threads or more partitions |
 | [congestion-window](congestion-window.md) | One window from measured queues, holding orders during a late sync, and a saturated gateway |
 | [report-source](report-source.md) | Changing the replica that sends reports, without work per session |
 | [slow-machines](slow-machines.md) | One health measure, and when a primary or a gateway gives its work away |

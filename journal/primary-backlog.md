@@ -69,4 +69,4 @@ Shares of the last series' refusals, in percent.
 Removing a rule moved its refusals to the next one. With eight slices, the primary's sockets became the largest cause. On this host, applying an entry took 0.43 to 0.5 ms at p99, or about 1 µs per order if those were full entries.
 At 750,000 orders/s a partition, a primary that also sequences then has almost no spare capacity, however it divides its loop. The guess that the division alone explained the refusals was wrong.
 
-**Not tried.** A dedicated CPU for each primary's matcher thread: on a shared one, it waited for a CPU about as long as it ran. Three partitions. Admission by the backups' queues, which send the reports, so that the primary's own matcher may lag.
+The next steps are in [sequencing-first](sequencing-first.md) and [disk-bottleneck](disk-bottleneck.md).

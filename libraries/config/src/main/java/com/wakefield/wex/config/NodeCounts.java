@@ -60,8 +60,10 @@ public record NodeCounts(
     /** Returns the counts for a cluster that shares one machine with its clients. */
     public static NodeCounts forCores(int coreCount) {
         int copyCount = coreCount < 8 ? 1 : 2;
-        // Replicas take 6 cores, and market data and disk threads 10. Gateways and their clients split the rest.
-        return new NodeCounts(2, Math.max(2, Math.min(16, (coreCount - 16) / 2)), copyCount, List.of(copyCount), 1);
+        // Replicas take 6 cores, and market data and disk threads 10. Gateways and their clients split the rest, but
+        // take at most three eighths of all: more busy cores slow the others down. See journal/disk-bottleneck.md.
+        int gatewayCount = Math.min((coreCount - 16) / 2, coreCount * 3 / 16);
+        return new NodeCounts(2, Math.max(2, Math.min(16, gatewayCount)), copyCount, List.of(copyCount), 1);
     }
 
     /** Returns the counts for small machines, of which a partition with its share of the other nodes takes eight. */

@@ -1,0 +1,67 @@
+# The surge's median is its disk
+
+**Problem.** The full surge had a p50 of 4.5 to 6.6 ms, and its C floor 1.5 to 1.9. Syncs took twice as long as the floor's, and [earlier changes](direct-appends.md) to the journal's writes had not moved them.
+
+**Decision.** Write fewer bytes, and keep fewer cores busy: ITCH files are compressed in a surge too, the zeros of the next segment yield to a busy disk, the generator keeps its histories in memory, and 32 cores get six gateways instead of eight.
+
+## Method
+
+Temporary counters in shared memory timed each entry from its timestamp, and a script switched the variant in all processes every 0.35 s, so that the variants of one table share their host's noise. Runs had 1.5 million messages/s on
+32 EPYC cores for 22 to 40 s, unchecked. Times are medians in ms; *saved* is an entry's age when a backup knows that it is saved. *Steal* is the cores that the hypervisor withheld. Different runs compare only at similar steal.
+
+## Where the time went
+
+The default cluster with six gateways, before these changes, in the first seconds of a run without steal:
+
+| Stage | ms | What it waits for |
+|---|---|---|
+| Member to gateway and back | 0.92 | [Socket calls](edge-latency.md) |
+| Gateway, link and the primary's socket | 0.54 | The primary's iteration of 0.27 |
+| Primary to backup | 0.10 | The backup's slice |
+| Until saved | 1.18 | The sync in progress, a write of 0.26, and an `fdatasync` of 0.52 |
+| Until applied | 0.33 | The entries of the same sync, at 600 ns per order |
+| All | 3.08 | The floor had 1.54 |
+
+A block trace shows the virtual disk as one serial server. A flush is cheap, and a write of new blocks runs at about 1 GB/s. A sync is two or three requests in sequence: the pages, often the inode's block, and the flush. Each waits behind the other writes.
+The surge offered about 200 MB/s of output logs, 130 of journals, 105 of histories, 85 of ITCH files and 85 of zeros. After 20 to 35 s the host throttled the disk to about 400 MB/s:
+it was then 94 to 97% busy, each request took 2 to 5 ms, and up to 43% of the orders were refused.
+
+## Variants
+
+| Within one run | Run 1, steal 1.8: saved, p50 | Run 2, steal 1.2: saved, p50 |
+|---|---|---|
+| Unchanged | 2.95, 6.4 | 1.93, 4.9 |
+| **No output log, ITCH or history writes** (an upper bound) | **1.67, 4.1** | **1.41, 4.3** |
+| Those writes in pieces of 64 KiB instead of 128 to 512 | 4.13, 8.7 | 2.69, 5.9 |
+| In pieces of 32 KiB | 4.00, 8.0 | |
+| 64 KiB, and journal writers under `SCHED_FIFO` | 3.21, 6.2 | 3.08, 6.7 |
+| 64 KiB, and the CPU of the disk's interrupts reserved for them | 3.74, 7.5 | 2.56, 6.2 |
+
+In other runs, omitting only the output log took *saved* from 2.56 to 2.06, 2.42 to 1.93 and 1.47 to 1.21. A primary that syncs every 2 ms made it 2.42 instead of 2.06, and 2.82 instead of 3.08.
+
+**A wrong guess.** Queueing theory predicted a fifth of the wait with small pieces. But each request has a fixed cost too, and the disk had no time left for it.
+
+| Change | MB/s saved | Its cost |
+|---|---|---|
+| ITCH at zstd level -1 instead of -1,000 | 44 of 85 | 0.3 cores for four publishers |
+| The zeros get at most 1/32 of a thread's time in a surge | Up to 85; not measured | A sync of sparse space writes metadata. A disk that takes under 145 µs for 64 KiB still gets all zeros |
+| Histories in memory until the run ends | 105 | The generator's memory |
+
+Their gains in latency were not resolved singly: the run that switched them lost 6 to 8 cores to steal.
+
+Not built: a report codec that predicts each field would save an estimated 75 MB/s, but needs a second stored format. Keeping a whole surge's output in memory would help only this benchmark: a replica on its own machine writes 60 MB/s.
+
+## More threads, or fewer
+
+| Within one run, six gateways | p50 | Saved | Saved to applied | Busy, % | Cores | Steal |
+|---|---|---|---|---|---|---|
+| A matcher thread for each replica | 5.11 | 2.16 | 0.66 | 0.32 | 28 | 0.9 |
+| The same, sleeping after 10 µs | 4.59 | 1.93 | 0.63 | 0.005 | 26 | 0.9 |
+| Only for the primaries | 4.59 | 1.67 | 0.75 | 0.001 | 26 | 0.4 |
+| **None** | **4.33** | **1.54** | **0.52** | **0** | **24** | **0.2** |
+
+Each further busy core draws steal, and slows the hypervisor's disk thread. With eight gateways, a thread for the primaries gave 4.59 against 4.13. Before [applying became cheaper](apply-cost.md), the primaries were saturated, and the
+threads had cut the refusals from 14% to 0.14%.
+
+Three partitions with six gateways had a p50 of 3.9 and 0.02% busy replies on 29 cores, at a steal of 0.2; two had 3.1 and none on 24, without steal. Loops that sleep at once saved 1 to 2 cores, and added 0.1 to 1 ms.
+Without pinning, the steal rose to 4.8 cores, and a third of the orders were refused.
