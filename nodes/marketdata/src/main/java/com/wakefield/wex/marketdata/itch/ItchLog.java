@@ -27,7 +27,6 @@ final class ItchLog implements PacketSink, AutoCloseable {
     private static final int UNKNOWN = -1;
     private static final ByteBuffer NO_PACKETS = ByteBuffer.allocate(0);
 
-    private final EventLoop loop;
     private final ItchFile file;
     private final ItchBlocks format;
     private final Worker writeWorker;
@@ -83,7 +82,6 @@ final class ItchLog implements PacketSink, AutoCloseable {
             ItchFeed.StorageListener listener) {
         this.file =
                 ItchFile.openForAppend(disk, loop.getIoScheduler().createPacedDisk(disk), names, start.blockCount());
-        this.loop = loop;
         this.format = format;
         this.writeWorker = loop.createWorker(nodeName + "-itch-write");
         this.readWorker = loop.createWorker(nodeName + "-itch-read");
