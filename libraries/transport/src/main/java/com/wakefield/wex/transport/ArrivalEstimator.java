@@ -12,6 +12,8 @@ import com.wakefield.wex.transport.timing.OrderLimits;
  * in which the socket is empty. TCP sends such input in full segments, so a shorter read shows that it has ended. A few
  * small writes are enough to fill the sender's congestion window, because the kernel delays its acknowledgements while
  * the socket is not read.
+ *
+ * <p>That wait at the sender counts toward a deadline. It is no queue of this node, which has had no input meanwhile.
  */
 public final class ArrivalEstimator {
     /** Less than this cannot have filled a receive buffer. */
@@ -37,6 +39,8 @@ public final class ArrivalEstimator {
 
     private final EventLoop loop;
     private long arrivalNs;
+    private long queueStartNs;
+    private long queueEmptyNs;
     private long readNs;
     private long emptySinceNs;
 
@@ -51,6 +55,7 @@ public final class ArrivalEstimator {
     private long runLength;
 
     private long overflowEndNs = NO_OVERFLOW;
+    private long refillEndNs = NO_OVERFLOW;
 
     public ArrivalEstimator(EventLoop loop) {
         this.loop = loop;
@@ -63,6 +68,7 @@ public final class ArrivalEstimator {
     public void onRead(int length, boolean filledBuffer) {
         applyEmptyPolls();
         arrivalNs = emptySinceNs;
+        queueStartNs = queueEmptyNs;
         backlogLength += length;
         long nowNs = loop.getNowNs();
         readNs = nowNs;
@@ -78,12 +84,16 @@ public final class ArrivalEstimator {
         }
         runLength = (hasUnreadInput ? runLength : 0) + length;
         if (hasUnreadInput && runLength >= MIN_OVERFLOW_LENGTH) {
-            overflowEndNs = Math.max(overflowEndNs, nowNs + REFILL_DELAY_NS);
+            refillEndNs = nowNs + REFILL_DELAY_NS;
         }
         boolean isShort = length < MIN_FULL_SEGMENT_LENGTH && !hasUnreadInput && !awaitsRefill;
         hasUnreadInput = filledBuffer;
-        if (!filledBuffer && (isShort || nowNs >= overflowEndNs)) {
-            endBacklog(nowNs);
+        if (!filledBuffer && isShort) {
+            overflowEndNs = NO_OVERFLOW;
+            refillEndNs = NO_OVERFLOW;
+        }
+        if (!filledBuffer) {
+            onEmpty(nowNs);
         }
     }
 
@@ -112,27 +122,34 @@ public final class ArrivalEstimator {
         return arrivalNs;
     }
 
+    /** Returns since when the input of the latest read can have waited for this node. It is not before its arrival. */
+    public long getQueueStartNs() {
+        return queueStartNs;
+    }
+
     private void checkEmpty(Socket socket, long timeNs) {
         if (!socket.mayHaveInput()) {
             hasUnreadInput = false;
-            if (timeNs >= overflowEndNs) {
-                endBacklog(timeNs);
-            }
+            onEmpty(timeNs);
         }
     }
 
     private void applyEmptyPolls() {
-        long pollNs = loop.getEarliestArrivalNs();
-        if (!hasUnreadInput && pollNs >= overflowEndNs) {
-            endBacklog(Math.max(emptySinceNs, pollNs));
+        if (!hasUnreadInput) {
+            onEmpty(loop.getEarliestArrivalNs());
         }
     }
 
-    private void endBacklog(long timeNs) {
-        emptySinceNs = timeNs;
-        backlogLength = 0;
-        hasLongWait = false;
-        hasFilledCongestionWindow = false;
-        overflowEndNs = NO_OVERFLOW;
+    private void onEmpty(long timeNs) {
+        if (timeNs < refillEndNs) {
+            return;
+        }
+        queueEmptyNs = Math.max(queueEmptyNs, timeNs);
+        if (timeNs >= overflowEndNs) {
+            emptySinceNs = queueEmptyNs;
+            backlogLength = 0;
+            hasLongWait = false;
+            hasFilledCongestionWindow = false;
+        }
     }
 }

@@ -258,6 +258,11 @@ public final class Connection {
         return input.getArrivalNs();
     }
 
+    /** See {@link ArrivalEstimator#getQueueStartNs}. */
+    public long getQueueStartNs() {
+        return input.getQueueStartNs();
+    }
+
     /** Returns when the current read began. A frame's handler can have advanced the loop's time since. */
     public long getReadStartNs() {
         return input.getReadStartNs();

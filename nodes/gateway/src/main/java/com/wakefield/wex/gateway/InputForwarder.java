@@ -63,6 +63,11 @@ final class InputForwarder {
                 && !primary.isStalled();
     }
 
+    /** Returns whether something other than the window's size holds inputs back. */
+    boolean isStalled() {
+        return !isPrimaryAccepting() || !window.isAnswering();
+    }
+
     /** Returns whether any session may forward an input. */
     boolean hasCredit() {
         return recordCredit(isPrimaryAccepting() && window.hasCredit());

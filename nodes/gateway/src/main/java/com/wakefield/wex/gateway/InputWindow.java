@@ -250,7 +250,7 @@ final class InputWindow {
     }
 
     /** A silent partition may only be paused, so it gets inputs until the oldest is later than an order may be. */
-    private boolean isAnswering() {
+    boolean isAnswering() {
         return delayController.getTransitDelayNs(loop.getRunningClock().getNowNs()) <= limits.getMaxDelayNs();
     }
 

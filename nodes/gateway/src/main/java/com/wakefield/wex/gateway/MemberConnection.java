@@ -246,7 +246,7 @@ final class MemberConnection implements ConnectionHandler {
             return;
         }
         if (login != null && frame.getType() == OrderRequestDecoder.TEMPLATE_ID) {
-            login.onRequest(frame.decode(requestDecoder), connection.getArrivalNs());
+            login.onRequest(frame.decode(requestDecoder), connection.getArrivalNs(), connection.getQueueStartNs());
         } else if (frame.getType() == TimeRequestDecoder.TEMPLATE_ID) {
             answerTimeRequest(frame.decode(timeRequestDecoder));
         } else if (frame.getType() == LinkProbeDecoder.TEMPLATE_ID

@@ -107,9 +107,9 @@ final class MemberLogin {
     }
 
     /** Handles a request, which may have waited in the member's socket since {@code arrivalNs}. */
-    void onRequest(OrderRequestDecoder message, long arrivalNs) {
+    void onRequest(OrderRequestDecoder message, long arrivalNs, long queueStartNs) {
         meter.onRequest(message.request(), arrivalNs);
-        requestRouter.route(message, arrivalNs);
+        requestRouter.route(message, arrivalNs, queueStartNs);
     }
 
     void onPartitionMassCancel(FixPartitionMassCancelDecoder message, long arrivalNs) {

@@ -71,9 +71,9 @@ final class RequestRouter {
         this.attributes = codecs.attributes();
     }
 
-    /** Routes {@code message}, which may have waited in the member's socket since {@code socketArrivalNs}. */
-    void route(OrderRequestDecoder message, long socketArrivalNs) {
-        long arrivalNs = startInput(message.queuedUs(), message.deadlineNs(), socketArrivalNs);
+    /** Routes {@code message}, whose times are the bounds from its socket's {@code ArrivalEstimator}. */
+    void route(OrderRequestDecoder message, long socketArrivalNs, long queueStartNs) {
+        long arrivalNs = Math.max(queueStartNs, startInput(message.queuedUs(), message.deadlineNs(), socketArrivalNs));
         if (!isFix && message.deadlineNs() != OrderLimits.NO_DEADLINE) {
             credit.onRequest(
                     loop.getRunningClock().measureSinceNs(arrivalNs),

@@ -226,7 +226,7 @@ final class SessionRoute {
     }
 
     private void refusePendingOrder(OrderInputDecoder input, long arrivalNs) {
-        refuseAsBusy(input, confirmed && forwarder.isPrimaryAccepting() ? RefusalCause.WINDOW : RefusalCause.STALL);
+        refuseAsBusy(input, confirmed && !forwarder.isStalled() ? RefusalCause.WINDOW : RefusalCause.STALL);
     }
 
     private void refuseAsBusy(OrderInputDecoder input, RefusalCause cause) {

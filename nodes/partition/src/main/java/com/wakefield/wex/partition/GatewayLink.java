@@ -79,7 +79,7 @@ final class GatewayLink {
 
     void onFrame(Frame frame) {
         switch (frame.getType()) {
-            case OrderInputDecoder.TEMPLATE_ID -> inputReceiver.onOrderInput(frame, connection.getArrivalNs());
+            case OrderInputDecoder.TEMPLATE_ID -> inputReceiver.onOrderInput(frame, connection.getQueueStartNs());
             case InputTimeDecoder.TEMPLATE_ID ->
                 inputReceiver.onInputTime(frame.decode(timeDecoder), connection.getArrivalNs());
 

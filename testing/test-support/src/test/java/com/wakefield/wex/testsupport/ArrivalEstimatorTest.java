@@ -61,6 +61,15 @@ class ArrivalEstimatorTest {
     }
 
     @Test
+    void shouldNotTakeAWaitAtTheSenderForAQueue() {
+        pauseForMs(20);
+        readAndRun(40_000, false, 6_000);
+
+        assertThat(readAndGetWaitMs(2_896, false)).isEqualTo(26);
+        assertThat(estimator.getQueueStartNs() - estimator.getArrivalNs()).isGreaterThan(MILLISECONDS.toNanos(25));
+    }
+
+    @Test
     void shouldKeepTheAgeOfWhatFollowsAFullCongestionWindowOnce() {
         pauseForMs(20);
 

@@ -73,6 +73,10 @@ public final class ConnectionInput {
         return arrivalEstimator.getArrivalNs();
     }
 
+    public long getQueueStartNs() {
+        return arrivalEstimator.getQueueStartNs();
+    }
+
     public long getReadStartNs() {
         return readStartNs;
     }

@@ -17,7 +17,9 @@ public enum RefusalCause {
     /** The primary's queue of saved entries. */
     MATCHER,
 
-    /** The partition admits no orders: it has no responsive primary or no backup, or its oldest entry is overdue. */
+    /**
+     * The partition admits no orders: it has no responsive primary or no backup, or an entry or an answer is overdue.
+     */
     STALL,
 
     /** A FIX shard's journal, and its sockets. */
