@@ -4,6 +4,7 @@ import com.wakefield.wex.matching.auction.PendingAuction;
 import com.wakefield.wex.matching.auction.RunningAuction;
 import com.wakefield.wex.matching.book.Book;
 import com.wakefield.wex.matching.book.BookSide;
+import com.wakefield.wex.matching.book.Level;
 import com.wakefield.wex.matching.book.Order;
 import com.wakefield.wex.matching.book.OrderQueue;
 import com.wakefield.wex.matching.book.PriceLevels;
@@ -224,6 +225,14 @@ public final class OrderBook {
      */
     public int forEachLevel(Side side, int maxLevelCount, LevelVisitor visitor) {
         return isDetached ? 0 : levels.forEachLevel(Book.getSide(book, side.value()), maxLevelCount, visitor);
+    }
+
+    /** Returns the displayed shares of {@code side} if its best price is {@code price}, and otherwise 0. */
+    public long getBestQuantityAt(int side, int price) {
+        long bookSide = Book.getSide(book, side);
+        return BookSide.getBestKey(bookSide) == BookSide.toKey(bookSide, price)
+                ? Level.getQuantity(levels.getBestLevel(bookSide))
+                : 0;
     }
 
     /** Visits the resting orders of {@code side} in priority order. */

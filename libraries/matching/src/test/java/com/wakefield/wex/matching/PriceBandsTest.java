@@ -107,6 +107,21 @@ class PriceBandsTest extends EngineFixture {
         assertThat(formatBands()).isEqualTo("9.98-11.03");
     }
 
+    @ParameterizedTest
+    @CsvSource({"BUY, 10.50", "SELL, 9.50"})
+    void shouldStartALimitStateOnlyOnceTheOrdersAtABandAddUpToARoundLot(Side side, String bandPrice) {
+        enterOrder(ACME, side, 1, 99, bandPrice, TimeInForce.DAY);
+        setTime(1);
+        setTime(60);
+        assertThat(getBook().getStatus()).isEqualTo(MarketStatus.OPEN);
+
+        enterOrder(ACME, side, 2, 1, bandPrice, TimeInForce.DAY);
+        setTime(61);
+        setTime(76);
+
+        assertThat(getBook().getStatusReason()).isEqualTo(HaltReason.VOLATILITY);
+    }
+
     @Test
     void shouldTakeABrokenTradeOutOfTheBandsAtOnce() {
         trade(100, "9.50");

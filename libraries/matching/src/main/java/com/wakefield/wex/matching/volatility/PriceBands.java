@@ -4,8 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.matching.OrderBook;
 import com.wakefield.wex.matching.Request;
-import com.wakefield.wex.matching.book.Book;
-import com.wakefield.wex.matching.book.BookSide;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.auction.VolatilityRules;
@@ -156,7 +154,7 @@ public final class PriceBands {
         }
     }
 
-    private boolean isEligible(int quantity) {
+    private boolean isEligible(long quantity) {
         return isActive() && quantity >= MarketRules.computeRoundLot(book.getReferencePrice());
     }
 
@@ -170,14 +168,12 @@ public final class PriceBands {
         }
     }
 
-    /** Returns the band that the best displayed bid or offer is at, or 0. */
+    /** Returns the band at which a round lot is bid or offered, or 0. */
     private int findLimitPrice() {
-        long bids = Book.getSide(book.getAddress(), Request.BUY);
-        long offers = Book.getSide(book.getAddress(), Request.SELL);
-        if (BookSide.getBestKey(bids) == BookSide.toKey(bids, upperBand)) {
+        if (isEligible(book.getBestQuantityAt(Request.BUY, upperBand))) {
             return upperBand;
         }
-        return BookSide.getBestKey(offers) == BookSide.toKey(offers, lowerBand) ? lowerBand : 0;
+        return isEligible(book.getBestQuantityAt(Request.SELL, lowerBand)) ? lowerBand : 0;
     }
 
     private void setReference(int price) {

@@ -52,8 +52,12 @@ final class ReferenceBands {
         return side == Side.BUY ? price <= getBand(side) : price >= getBand(side);
     }
 
+    boolean isRoundLot(long quantity) {
+        return quantity >= MarketRules.computeRoundLot(previousClose);
+    }
+
     void addTrade(long matchId, int price, int quantity) {
-        if (quantity >= MarketRules.computeRoundLot(previousClose)) {
+        if (isRoundLot(quantity)) {
             tradesByMatchId.put(matchId, new Trade(price, bucketNumber));
             priceSum += price;
         }
