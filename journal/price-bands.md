@@ -8,6 +8,7 @@ with bounded work per input and no cost to symbols without a tier. None of the r
 | The mean | A queue of trades, whose memory grows with the rate | 60 buckets, 1.4 kB per symbol. Each has its first trade's ordinal, so a break finds its bucket |
 | Which trades | All, which lets one share move the bands after 30 s | Round lots, like the plan's eligible trades |
 | The limit state | A test after every order and cancel | Sampled at each timer input. A gap under 100 ms can go unseen |
+| Its size | Any displayed order, with which one share paused a quiet symbol for five minutes | A round lot at the band, like the plan's best bid and offer |
 | Its end | The plan's immediate recalculation, with which a flickering bid walks the bands | The 30 s hold applies there too |
 | Orders that a band passes | Canceling all at once, which is unbounded; or marking them as covered, which needs a test per resting order | Steps of 512, and `BUSY` while the best order is through a band. That needs no state |
 | ITCH | A message of our own, which outside readers refuse | `J`, the auction collar, which has the same fields |

@@ -88,6 +88,28 @@ class VoidFillTest {
         expectReport(dropCopy, "150=4|11=1|14=0");
     }
 
+    @Test
+    void shouldCancelTheKeptOrdersOnlyOfASessionWithVoidReports() {
+        buyer.enterOrder("11=A");
+        seller.enterOrder("54=2|11=B|44=11");
+        long keptPosition = readJournalEnd();
+        buyer.send("35=F|11=void|41=A");
+        buyer.expectMessage("150=4");
+
+        exchange.recoverReplicaSet(
+                replicas,
+                keptPosition,
+                ControlInputs.encodeRecovery(exchange.getConfig().getFirstRecoveryNumber() + 1, true));
+
+        assertThat(seller.expectMessage("35=B").get(FIX44Tags.Headline)).endsWith("orders are kept");
+        assertThat(buyer.expectMessage("35=B").get(FIX44Tags.Headline)).endsWith("orders are canceled");
+        buyer.expectMessage("150=4|14=0|151=0");
+        seller.enterOrder("54=2|11=C|44=10");
+        seller.expectSilence();
+        buyer.enterOrder("11=D|38=200|44=11");
+        List.of("150=F|11=C", "150=F|11=B").forEach(seller::expectMessage);
+    }
+
     private static void expectReport(TestInitiator receiver, String expected) {
         Map<Integer, String> message = receiver.expectMessage("");
         while (message.get(FIX44Tags.MsgType).equals("B")) {

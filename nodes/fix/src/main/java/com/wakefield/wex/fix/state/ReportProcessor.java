@@ -70,8 +70,8 @@ final class ReportProcessor {
                 }
             }
             case NOTICE -> {
-                onPartitionRecovered(session, report);
                 boolean hasVoidReports = previousSequence > report.previousOrderId();
+                onPartitionRecovered(session, report, hasVoidReports);
                 if (hasVoidReports && state.getFormat().isBefore(FixFormat.V4)) {
                     session.dropCopies.forEach(dropCopy -> dropCopy.missedNews.add(formatLateNews(report)));
                 } else if (hasVoidReports && session.getIdentity().isDropCopy()) {
@@ -208,11 +208,19 @@ final class ReportProcessor {
         }
     }
 
-    /** The partition cancels the orders that it knows. The orders whose acceptance it has lost are canceled here. */
-    private void onPartitionRecovered(SessionState session, ReportDecoder notice) {
+    /**
+     * The partition cancels the orders that it knows, or keeps them. The orders whose acceptance it has lost are
+     * canceled here. A trading session cannot undo a void cancel or replace, so with {@code hasVoidReports} it keeps no
+     * order.
+     */
+    private void onPartitionRecovered(SessionState session, ReportDecoder notice, boolean hasVoidReports) {
         long lastSurvivingSequence = notice.previousOrderId();
-        String text = formatNewsPrefix(notice) + " are void, and its open orders are "
-                + (notice.leavesQuantity() > 0 ? "kept" : "canceled");
+        boolean hasKeptOrders = notice.leavesQuantity() > 0;
+        boolean cancelsKeptOrders =
+                hasKeptOrders && hasVoidReports && !session.getIdentity().isDropCopy();
+        String text = formatNewsPrefix(notice) + " are void, and "
+                + (cancelsKeptOrders ? "all of this session's" : "its") + " open orders are "
+                + (hasKeptOrders && !cancelsKeptOrders ? "kept" : "canceled");
         long newsIndex = outbox.sendReport(session, SessionMessages.createMessage(FIX44MsgTypes.News, text), true);
         tradeCancels.cancelVoidFills(session, notice);
         session.getOrders(notice.session())
@@ -228,6 +236,9 @@ final class ReportProcessor {
                 notice.reportSequence(),
                 newsIndex,
                 session.getMessageStore().getLastIndex());
+        if (cancelsKeptOrders) {
+            requests.cancelAllOrders(session);
+        }
     }
 
     /** Valid reports have followed such a notice by the time of its News, so that names both ends of the void ones. */

@@ -79,7 +79,8 @@ final class ReferenceVolatility {
         }
         Optional<Integer> limitPrice = SIDES.stream()
                 .filter(side -> book.getBestPrice(side) == active.getBand(side))
-                .filter(side -> active.isRoundLot(book.getLevels(side).iterator().next().getQuantity()))
+                .filter(side ->
+                        active.isRoundLot(book.getLevels(side).iterator().next().getQuantity()))
                 .map(active::getBand)
                 .findFirst();
         changeBands(() ->
