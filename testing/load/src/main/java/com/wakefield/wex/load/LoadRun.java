@@ -58,7 +58,9 @@ public final class LoadRun implements AutoCloseable {
         settings = SenderSettings.choose(config, options, sessions);
         generator = LoadSummary.Generator.of(options.seed, settings);
         statistics = new RunStatistics(traffic.getPeak(), config.getPartitionCount());
-        senders = new SenderGroup(config, settings);
+        TimeRange peak = traffic.getPeak();
+        senders =
+                new SenderGroup(config, settings, peak.equals(TimeRange.WHOLE_RUN) ? 0 : peak.endNs() - peak.startNs());
     }
 
     /** Logs in, and returns as the first order is sent. {@code progress} gets a line each second. */

@@ -34,9 +34,13 @@ final class SenderGroup implements AutoCloseable {
      */
     private static final long REPORT_CUTOFF_DELAY_NS = SECONDS.toNanos(2);
 
+    /** With its answer and its share of the fills. */
+    private static final int HISTORY_BYTES_PER_REQUEST = 80;
+
     private final Clock clock = new SystemClock();
     private final ClusterConfig config;
     private final SenderSettings settings;
+    private final long peakDurationNs;
     private final List<Sender> senders = new ArrayList<>();
     private final List<BackgroundTask> tasks = new ArrayList<>();
     private final List<RequestSource> sources = new ArrayList<>();
@@ -44,7 +48,9 @@ final class SenderGroup implements AutoCloseable {
     private long lastLoginProblemNs;
     private boolean reportCutoffSet;
 
-    SenderGroup(ClusterConfig config, SenderSettings settings) {
+    /** {@code peakDurationNs} sizes the memory for the histories, and may be 0. */
+    SenderGroup(ClusterConfig config, SenderSettings settings, long peakDurationNs) {
+        this.peakDurationNs = peakDurationNs;
         this.config = config;
         this.settings = settings;
     }
@@ -54,15 +60,11 @@ final class SenderGroup implements AutoCloseable {
             throws IOException, InterruptedException {
         // Two sockets per session must leave some for subscribers.
         boolean keepsStandbys = 3L * sessions.size() <= DescriptorBudget.PROCESS.getSocketLimit();
-        // The launcher makes the largest heap half of the machine's memory.
-        long maxDeferredBytes = config.nodes().stream().allMatch(NodeConfig::isOnLoopback)
-                ? Runtime.getRuntime().maxMemory() / 4 / Math.max(1, settings.threadCount())
-                : 0;
         for (List<SessionPlan> plans : SessionPlan.splitByCost(sessions, settings.threadCount())) {
             if (!plans.isEmpty()) {
                 String name = "sessions-" + plans.get(0).account().session();
-                HistoryWriter history =
-                        HistoryFile.createWriter(outputDirectory, name, clock::getMonotonicNs, maxDeferredBytes);
+                HistoryWriter history = HistoryFile.createWriter(
+                        outputDirectory, name, clock::getMonotonicNs, computeDeferredHistoryBytes(plans));
 
                 Sender sender = new Sender(config, plans, settings, keepsStandbys, history, statistics.createMeter());
                 senders.add(sender);
@@ -137,6 +139,17 @@ final class SenderGroup implements AutoCloseable {
         senders.forEach(Sender::stop);
         CloseHelper.close(affinity);
         BackgroundTask.awaitAll(tasks);
+    }
+
+    /** Only a local cluster shares the disk. The launcher makes the largest heap half of the machine's memory. */
+    private long computeDeferredHistoryBytes(List<SessionPlan> plans) {
+        double rate = plans.stream().mapToDouble(SessionPlan::peakRate).sum();
+        double excessBytesPerSecond =
+                Math.max(0, rate * HISTORY_BYTES_PER_REQUEST - HistoryFile.PACED_BYTES_PER_SECOND);
+        long maxBytes = Runtime.getRuntime().maxMemory() / 4 / settings.threadCount();
+        return config.nodes().stream().allMatch(NodeConfig::isOnLoopback)
+                ? Math.min(maxBytes, (long) (excessBytesPerSecond * peakDurationNs / RateSchedule.NANOS_PER_SECOND))
+                : 0;
     }
 
     private <T> T awaitResult(CompletableFuture<T> result) throws InterruptedException {

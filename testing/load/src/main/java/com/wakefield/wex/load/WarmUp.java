@@ -66,7 +66,7 @@ final class WarmUp {
                     settings.maxTransitMs(),
                     settings.timesFixOrders(),
                     CpuPlan.SHARED);
-            try (SenderGroup senders = new SenderGroup(config, oneThread)) {
+            try (SenderGroup senders = new SenderGroup(config, oneThread, 0)) {
                 RunStatistics statistics = new RunStatistics(traffic.getPeak(), 1);
                 senders.logIn(sessions, statistics, directory);
                 senders.prepareSources(traffic);

@@ -49,7 +49,7 @@ class FlushOrderTest {
         });
         simulation.runFor(Duration.ofMillis(2));
 
-        assertThat(writesByIteration).allMatch(writes -> writes.size() <= 5);
+        assertThat(writesByIteration).allMatch(writes -> writes.size() <= 8);
         assertThat(listWrites()).hasSize(CONNECTION_COUNT);
         assertThat(listWrites().subList(0, 30))
                 .isEqualTo(IntStream.range(0, 30)

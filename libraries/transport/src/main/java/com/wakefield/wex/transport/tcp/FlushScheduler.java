@@ -15,8 +15,8 @@ import java.util.function.Consumer;
  * of their messages' total wait, and the rest of them wait for the next. See journal/edge-latency.md.
  */
 public final class FlushScheduler {
-    /** Several writes, and many times the cost of the poll that follows. */
-    private static final long MIN_SLICE_NS = MICROSECONDS.toNanos(50);
+    /** A few writes, and many times the cost of the poll that follows. */
+    private static final long MIN_SLICE_NS = MICROSECONDS.toNanos(25);
 
     /** So few pending outputs are written as they become due, however slow the writes are. */
     private static final int MAX_UNRANKED_COUNT = 8;

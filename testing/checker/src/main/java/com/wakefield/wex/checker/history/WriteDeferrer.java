@@ -1,12 +1,12 @@
 package com.wakefield.wex.checker.history;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.LongSupplier;
-import org.agrona.BufferUtil;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -14,21 +14,22 @@ import org.agrona.concurrent.UnsafeBuffer;
  * disk then serves the journals of a cluster on the same machine. See journal/edge-latency.md.
  */
 final class WriteDeferrer implements BlockConsumer {
-    static final long WRITE_INTERVAL_NS = MILLISECONDS.toNanos(500);
-
-    /** Makes an allocation span several huge pages. */
-    private static final int BLOCKS_PER_ALLOCATION = 16;
+    static final long WRITE_INTERVAL_NS =
+            SECONDS.toNanos(HistoryFile.BLOCK_LENGTH) / HistoryFile.PACED_BYTES_PER_SECOND;
 
     private final BlockConsumer consumer;
-    private final long maxDeferredCount;
     private final LongSupplier monotonicClockNs;
     private final Queue<UnsafeBuffer> deferredBlocks = new ArrayDeque<>();
-    private final Queue<UnsafeBuffer> freeBlocks = new ArrayDeque<>();
+    private final Queue<UnsafeBuffer> freeBlocks;
     private long nextWriteNs;
 
     WriteDeferrer(BlockConsumer consumer, long maxDeferredBytes, LongSupplier monotonicClockNs) {
         this.consumer = consumer;
-        this.maxDeferredCount = maxDeferredBytes / HistoryFile.BLOCK_LENGTH;
+        // Allocation zeroes each block. On a virtual machine, the first use of a page can stall other threads too.
+        this.freeBlocks = LongStream.range(0, maxDeferredBytes / HistoryFile.BLOCK_LENGTH)
+                .parallel()
+                .mapToObj(index -> HistoryFile.allocateBlock())
+                .collect(Collectors.toCollection(ArrayDeque::new));
         this.monotonicClockNs = monotonicClockNs;
         this.nextWriteNs = monotonicClockNs.getAsLong();
     }
@@ -36,7 +37,7 @@ final class WriteDeferrer implements BlockConsumer {
     @Override
     public void consumeBlock(UnsafeBuffer block) {
         long nowNs = monotonicClockNs.getAsLong();
-        if (nowNs >= nextWriteNs || deferredBlocks.size() >= maxDeferredCount) {
+        if (nowNs >= nextWriteNs || freeBlocks.isEmpty()) {
             nextWriteNs = nowNs + WRITE_INTERVAL_NS;
             if (deferredBlocks.isEmpty()) {
                 consumer.consumeBlock(block);
@@ -44,7 +45,7 @@ final class WriteDeferrer implements BlockConsumer {
             }
             writeOldestBlock();
         }
-        UnsafeBuffer copy = claimFreeBlock();
+        UnsafeBuffer copy = freeBlocks.remove();
         copy.putBytes(0, block, 0, block.capacity());
         deferredBlocks.add(copy);
     }
@@ -61,17 +62,5 @@ final class WriteDeferrer implements BlockConsumer {
     private void writeOldestBlock() {
         consumer.consumeBlock(deferredBlocks.element());
         freeBlocks.add(deferredBlocks.remove());
-    }
-
-    private UnsafeBuffer claimFreeBlock() {
-        if (freeBlocks.isEmpty()) {
-            int length = HistoryFile.BLOCK_LENGTH;
-            ByteBuffer memory =
-                    BufferUtil.allocateDirectAligned(BLOCKS_PER_ALLOCATION * length, HistoryFile.BLOCK_ALIGNMENT);
-            for (int index = 0; index < BLOCKS_PER_ALLOCATION; index++) {
-                freeBlocks.add(new UnsafeBuffer(memory.slice(index * length, length)));
-            }
-        }
-        return freeBlocks.remove();
     }
 }

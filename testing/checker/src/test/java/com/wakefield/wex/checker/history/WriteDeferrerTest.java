@@ -19,7 +19,7 @@ class WriteDeferrerTest implements BlockConsumer {
 
     @Test
     void shouldWriteOneBlockPerIntervalAndTheRestInOrderAtTheEnd() {
-        WriteDeferrer deferrer = new WriteDeferrer(this, Long.MAX_VALUE, () -> nowNs);
+        WriteDeferrer deferrer = new WriteDeferrer(this, 50L * HistoryFile.BLOCK_LENGTH, () -> nowNs);
 
         addBlocks(deferrer, 20);
         nowNs += WriteDeferrer.WRITE_INTERVAL_NS;
