@@ -43,6 +43,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [message-versions](message-versions.md) | Optional fields without a longer frame header |
 | [stale-orders-in-the-library](stale-orders-in-the-library.md) | Orders that wait for a login, and mass cancels that do not know the mark |
 | [order-tracker](order-tracker.md) | Open orders and positions in the client library, through restarts and void fills |
+| [lists-and-trade-channel](lists-and-trade-channel.md) | Open-order lists, member-wide cancel, the symbol directory, and the `TRADES` session |
 | [logins-and-resends](logins-and-resends.md) | Fencing resends and confirming logins per partition, so that gateways store nothing |
 | [event-loop-isolation](event-loop-isolation.md) | Exceptions, name lookups, descriptors, log floods and short timers |
 | [bad-peers](bad-peers.md) | Limits per connection, fuzzing and login storms |
@@ -92,6 +93,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | Entry | Subject |
 |---|---|
 | [operator-commands](operator-commands.md) | The admin channel, the distribution of configuration, and the trade export |
+| [order-inquiry](order-inquiry.md) | `orders` and `find-order` without an index, and what they take on a large day |
 | [reference-data](reference-data.md) | Splits, renames, delistings and removed members, and keeping files and matchers in agreement |
 | [maintenance](maintenance.md) | Handover, drain, restart and replaced machines |
 | [monitoring-and-console](monitoring-and-console.md) | Metrics and the console at no cost to the event loops |

@@ -185,4 +185,10 @@
     <field name="session" id="4" type="int32"/>
     <field name="segmentIndex" id="5" type="int32"/>
   </sbe:message>
+
+  <sbe:message name="ScanOpenOrders" id="179" sinceVersion="4"
+    description="From wex admin. The payload is a bitmap of sessions, or empty for all. A primary answers with an OpenOrdersPage.">
+    <field name="symbol" id="1" type="int64" description="0 for all."/>
+    <field name="startIndex" id="2" type="int32" description="0, or the previous page's cursorIndex, which is -1 in the last."/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -4,11 +4,9 @@ import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.regex.Pattern;
 
 /** Rows printed in left-aligned columns. An empty cell is a dash, so that every row splits into the same fields. */
 public final class TextTable {
-    private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
     private static final int COLUMN_GAP = 2;
 
     private final List<List<String>> rows = new ArrayList<>();
@@ -19,14 +17,9 @@ public final class TextTable {
         addRow((Object[]) headers);
     }
 
-    /** Returns {@code text} without control characters, so that a member's text cannot move a terminal's cursor. */
-    public static String replaceControlCharacters(String text) {
-        return CONTROL_CHARACTER.matcher(text).replaceAll("?");
-    }
-
     public void addRow(Object... cells) {
         List<String> row = Arrays.stream(cells)
-                .map(cell -> replaceControlCharacters(cell.toString()))
+                .map(Object::toString)
                 .map(text -> text.isEmpty() ? "-" : text)
                 .toList();
         Arrays.setAll(widths, column -> Math.max(widths[column], row.get(column).length()));

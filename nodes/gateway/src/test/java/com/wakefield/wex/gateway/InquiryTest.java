@@ -13,21 +13,23 @@ import com.wakefield.wex.admin.inquiry.OrderEvents;
 import com.wakefield.wex.admin.inquiry.OrderQuery;
 import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.client.TradingSession;
-import com.wakefield.wex.partition.admin.InquiryService;
-import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.config.Service;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.attribute.Attributes;
-import com.wakefield.wex.protocol.codec.OpenOrderDecoder;
+import com.wakefield.wex.protocol.codec.OpenOrdersPageDecoder;
+import com.wakefield.wex.protocol.codec.ScanOpenOrdersEncoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
 import com.wakefield.wex.protocol.order.OpenOrderRecords;
+import com.wakefield.wex.testsupport.Frames;
+import com.wakefield.wex.testsupport.RawConnection;
 import com.wakefield.wex.testsupport.RecordedMetrics;
+import com.wakefield.wex.transport.Credentials;
+import com.wakefield.wex.transport.EventLoop;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +41,8 @@ class InquiryTest {
     @AutoClose
     private final TestExchange exchange = new TestExchange();
 
+    private final EventLoop operatorLoop =
+            exchange.getSimulation().startProcess("operator").getLoop();
     private final List<OrderEvent> received = new ArrayList<>();
     private final TradingSession session = new TradingSession(
             exchange.getSimulation().startProcess("member").getLoop(),
@@ -58,7 +62,7 @@ class InquiryTest {
         for (int count = 0; count < 50; count++) {
             OrderEvent first = received.get(random.nextInt(received.size()));
             long orderId = first.firstOrderId();
-            assertThat(searchPartition(new OrderQuery(TRADING_DAY, 1, orderId, "", 0, Long.MAX_VALUE, false, 0)))
+            assertThat(searchPartition(createQuery(orderId, Long.MAX_VALUE)))
                     .isEqualTo(received.stream()
                             .filter(event -> event.firstOrderId() == orderId)
                             .toList());
@@ -69,8 +73,40 @@ class InquiryTest {
                             .filter(event -> event.timeNs() >= first.timeNs() && event.timeNs() <= toNs)
                             .toList());
         }
-        assertThat(searchPartition(new OrderQuery(TRADING_DAY, 1, 0, "", 0, Long.MAX_VALUE, false, 0)))
-                .isEqualTo(received);
+        assertThat(searchPartition(createQuery(0, Long.MAX_VALUE))).isEqualTo(received);
+    }
+
+    @Test
+    void shouldEndALongSearchEarlyOnlyAfterTheOrdersLastEvent() {
+        for (long orderId = 1; orderId <= 3; orderId++) {
+            session.enter(orderId, ACME, Side.BUY, 100, TEN_DOLLARS, TimeInForce.DAY);
+        }
+        session.cancel(2, ACME);
+        // Two reports each, which exceed one page of the search.
+        for (long orderId = 4; orderId <= 300_000; orderId++) {
+            session.enter(orderId, ACME, Side.BUY, 100, TEN_DOLLARS, TimeInForce.IOC);
+            if (orderId % 50 == 0) {
+                exchange.waitUntil(() -> session.getUnansweredCount() == 0);
+                received.clear();
+            }
+        }
+        session.cancel(3, ACME);
+        session.cancel(2, ACME);
+        exchange.runForMs(10);
+
+        for (long orderId = 1; orderId <= 2; orderId++) {
+            OrderEvents page =
+                    exchange.callNode(exchange.getPrimary(0), OrderQuery.SEARCH, createQuery(orderId, Long.MAX_VALUE));
+            assertThat(page.complete()).isTrue();
+            assertThat(page.events()).hasSize((int) orderId);
+            assertThat(page.searchedUntilNs()).isBetween(1L, received.get(0).timeNs());
+        }
+        assertThat(searchPartition(createQuery(3, Long.MAX_VALUE)))
+                .extracting(OrderEvent::report)
+                .containsExactly("accepted", "canceled");
+        assertThat(searchPartition(createQuery(2, Long.MAX_VALUE - 1)))
+                .extracting(OrderEvent::report)
+                .containsExactly("accepted", "canceled", "not_open");
     }
 
     @Test
@@ -110,17 +146,39 @@ class InquiryTest {
         exchange.logIn(2).enter(1, ACME, Side.BUY, 100);
         exchange.runForMs(100);
 
-        InquiryService.OpenOrderPage page = exchange.callNode(
-                exchange.getPrimary(0),
-                InquiryService.READ_OPEN_ORDERS,
-                new InquiryService.OpenOrderQuery(List.of(1), ACME, 0));
+        RawConnection operator = connectToLinkPort();
+        operator.send(Frames.encode(new ScanOpenOrdersEncoder(), scan -> scan.symbol(ACME), new byte[] {1 << 1}));
+        exchange.waitUntil(
+                () -> !operator.getFrames(OpenOrdersPageDecoder.TEMPLATE_ID).isEmpty());
 
-        UnsafeBuffer frames = new UnsafeBuffer(Base64.getDecoder().decode(page.base64Frames()));
-        OpenOrderDecoder order = new Frame().wrap(frames, 0).decode(new OpenOrderDecoder());
-        assertThat(frames.capacity()).isEqualTo(OpenOrderRecords.FRAME_LENGTH);
-        assertThat(List.of(order.firstOrderId(), order.orderId())).containsExactly(1L, 2L);
-        assertThat(order.leavesQuantity()).isEqualTo(800);
-        assertThat(page.nextIndex()).isEqualTo(-1);
+        List<String> orders = new ArrayList<>();
+        OpenOrderRecords.decodePage(
+                operator.getFrames(OpenOrdersPageDecoder.TEMPLATE_ID).get(0),
+                order -> orders.add(order.firstOrderId() + " " + order.orderId() + " " + order.leavesQuantity()));
+        assertThat(orders).containsExactly("1 2 800");
+    }
+
+    @Test
+    void shouldAnswerOrDisconnectAfterAMalformedScan() {
+        session.enter(1, ACME, Side.BUY, 100, TEN_DOLLARS, TimeInForce.DAY);
+        Random random = new Random(1);
+        for (int count = 0; count < 300; count++) {
+            byte[] bitmap = new byte[random.nextInt(100)];
+            random.nextBytes(bitmap);
+            RawConnection operator = connectToLinkPort();
+
+            operator.send(Frames.encode(
+                    new ScanOpenOrdersEncoder(),
+                    scan -> scan.startIndex(random.nextInt() >> random.nextInt(32))
+                            .symbol(random.nextBoolean() ? 0 : random.nextLong()),
+                    bitmap));
+
+            exchange.waitUntil(() -> !operator.isOpen()
+                    || !operator.getFrames(OpenOrdersPageDecoder.TEMPLATE_ID).isEmpty());
+        }
+        session.cancel(1, ACME);
+        exchange.waitUntil(() -> session.getUnansweredCount() == 0);
+        assertThat(received).extracting(OrderEvent::report).containsExactly("accepted", "canceled");
     }
 
     @Test
@@ -182,9 +240,22 @@ class InquiryTest {
         exchange.runForMs(10);
     }
 
+    private RawConnection connectToLinkPort() {
+        RawConnection operator = RawConnection.connect(
+                operatorLoop,
+                exchange.getPrimary(0).getEndpoint(Service.LINK),
+                new Credentials("wex-admin", exchange.getConfig().clusterSecret()));
+        exchange.waitUntil(operator::isOpen);
+        return operator;
+    }
+
+    private static OrderQuery createQuery(long orderId, long toNs) {
+        return new OrderQuery(TRADING_DAY, 1, orderId, "", 0, toNs, false, 0);
+    }
+
     private List<OrderEvent> searchPartition(OrderQuery query) {
         List<OrderEvent> events = new ArrayList<>();
-        OrderEvents page = new OrderEvents(List.of(), 0, false, 0);
+        OrderEvents page = OrderEvents.createPage(List.of(), 0, false);
         while (!page.complete()) {
             page = exchange.callNode(exchange.getPrimary(0), OrderQuery.SEARCH, query.withCursor(page.nextCursor()));
             events.addAll(page.events());

@@ -15,6 +15,9 @@ final class BlockRange {
     private final long endIndex;
     private long nextPosition;
 
+    /** A block without attributes is far below its limit, and a longer read often decompresses a second frame. */
+    private int expectedLength = 6 * 1024;
+
     BlockRange(long startIndex, long endIndex, long lastBlockPosition) {
         this.startIndex = startIndex;
         this.endIndex = endIndex;
@@ -57,8 +60,13 @@ final class BlockRange {
     /** Like {@link #load}, from the output log's files. This blocks. */
     boolean loadFromDisk(SegmentFiles files) {
         RecordBuffer records = new RecordBuffer(LogRecord.HEADER_LENGTH + ReportBlock.MAX_LENGTH);
-        return load(position -> records.load(files, position, Long.MAX_VALUE) > 0
-                ? Optional.of(records.getRecord(0))
-                : Optional.empty());
+        return load(position -> {
+            if (records.load(files, position, position + expectedLength) == 0
+                    && records.load(files, position, Long.MAX_VALUE) == 0) {
+                return Optional.empty();
+            }
+            expectedLength = Math.max(expectedLength, records.getRecord(0).getLength() * 5 / 4);
+            return Optional.of(records.getRecord(0));
+        });
     }
 }

@@ -9,6 +9,7 @@ import com.wakefield.wex.admin.DeliveryOperations.StreamEnd;
 import com.wakefield.wex.admin.DeliveryOperations.StreamEnds;
 import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.admin.OperationRegistry;
+import com.wakefield.wex.admin.inquiry.OrderQuery;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.MarketCommand;
 import com.wakefield.wex.config.StartOfDayFile;
@@ -19,8 +20,8 @@ import com.wakefield.wex.partition.MarketOperations.Command;
 import com.wakefield.wex.partition.MarketOperations.Outcome;
 import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
 import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
-import com.wakefield.wex.partition.admin.InquiryService;
 import com.wakefield.wex.partition.admin.OrderFinder;
+import com.wakefield.wex.partition.admin.ReportSearch;
 import com.wakefield.wex.partition.trades.TradeService;
 import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.MarketStatus;
@@ -28,6 +29,7 @@ import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.ReservedCommandIds;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.replication.search.OutputSearcher;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.Timer;
@@ -71,7 +73,7 @@ final class CommandService {
     private final int partition;
     private final List<MarketCommand> startOfDayCommands;
     private final OrderFinder orderFinder;
-    private final InquiryService inquiries;
+    private final OutputSearcher outputSearcher;
     private final Worker worker;
     private final Timer stepTimer;
     private final Timer comparisonTimer;
@@ -96,7 +98,7 @@ final class CommandService {
         this.partition = partition;
         this.startOfDayCommands = config.startOfDayCommands();
         this.orderFinder = new OrderFinder(loop, () -> getPrimaryState().getEngine());
-        this.inquiries = new InquiryService(loop, replica.getOutputLog(), this::getPrimaryState);
+        this.outputSearcher = new OutputSearcher(loop, replica.getOutputLog());
         this.worker = loop.createWorker("reference-data");
         this.stepTimer = loop.createTimer(this::continuePendingCommand);
         this.comparisonTimer = loop.createTimer(this::reportDifferences);
@@ -122,7 +124,10 @@ final class CommandService {
                         request.command(),
                         List.of(request.tradeBreak().encodeInput())));
         orderFinder.registerOperations(registry);
-        inquiries.registerOperations(registry);
+        registry.registerAsync(OrderQuery.SEARCH, (operator, query) -> {
+            query.requireValid(tradingDay);
+            return outputSearcher.submit(new ReportSearch(getPrimaryState(), query)::readPage);
+        });
         new TradeService(
                         replica,
                         tradingDay,

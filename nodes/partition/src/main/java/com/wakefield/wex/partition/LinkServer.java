@@ -2,6 +2,7 @@ package com.wakefield.wex.partition;
 
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.partition.admin.OpenOrderScanner;
 import com.wakefield.wex.partition.admission.BacklogMonitor;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
@@ -11,6 +12,7 @@ import com.wakefield.wex.protocol.codec.LinkProbeReplyEncoder;
 import com.wakefield.wex.protocol.codec.LoginPresenceDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.protocol.codec.ScanOpenOrdersDecoder;
 import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.transport.Acceptor;
 import com.wakefield.wex.transport.Connection;
@@ -149,6 +151,9 @@ final class LinkServer implements Acceptor {
                 connection.enableReadQuota();
                 connection.prioritize();
                 onGatewayFrame(gatewayLink, connection, frame);
+            } else if (frame.getType() == ScanOpenOrdersDecoder.TEMPLATE_ID) {
+                follower = new OpenOrderScanner(replica);
+                follower.onFrame(connection, frame);
             } else if (frame.getType() == ForwardLinkDecoder.TEMPLATE_ID) {
                 connections.remove(connection);
                 forwarder = new LinkForwarder(loop, config, node, connection, frame.decode(new ForwardLinkDecoder()));

@@ -4,8 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.wakefield.wex.admin.inquiry.OrderEvent;
 import com.wakefield.wex.admin.inquiry.OrderQuery;
-import com.wakefield.wex.cli.output.JsonList;
-import com.wakefield.wex.cli.output.TextTable;
+import com.wakefield.wex.cli.output.RowPrinter;
 import com.wakefield.wex.cli.output.Timestamps;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.protocol.Prices;
@@ -18,10 +17,8 @@ import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -142,17 +139,12 @@ public final class FindOrderCommand extends InquiryCommand {
     }
 
     private void printEvents(List<OrderEvent> events) {
+        RowPrinter<OrderEvent> printer = new RowPrinter<>(List.of(FIELD_NAMES), FindOrderCommand::listValues);
         if (json) {
-            JsonList list = new JsonList(getOutput(), "events", FIELD_NAMES);
-            events.forEach(event -> list.addObject(listValues(event)));
-            list.finishList();
-            return;
+            printer.printJson("events", events);
+        } else {
+            printer.printTable(events);
         }
-        TextTable table = new TextTable(Arrays.stream(FIELD_NAMES)
-                .map(name -> name.toUpperCase(Locale.ROOT))
-                .toArray(String[]::new));
-        events.forEach(event -> table.addRow(listValues(event)));
-        table.print(getOutput());
     }
 
     private static Object[] listValues(OrderEvent event) {

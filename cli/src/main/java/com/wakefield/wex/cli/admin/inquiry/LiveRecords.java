@@ -14,7 +14,6 @@ import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.partition.MarketOperations;
 import com.wakefield.wex.protocol.ReportListener;
-import com.wakefield.wex.transport.Credentials;
 import java.time.Duration;
 import java.util.List;
 
@@ -72,19 +71,12 @@ final class LiveRecords implements DayRecords {
     }
 
     /** Returns the reply of the primary of {@code replicaSet}, and retries through failovers until the timeout. */
-    <Q extends Record, R extends Record> R callPrimary(
+    private <Q extends Record, R extends Record> R callPrimary(
             List<NodeConfig> replicaSet, Operation<Q, R> operation, Q request) {
-        try (PrimaryConnection connection = connectToPrimary(replicaSet)) {
+        try (PrimaryConnection connection =
+                new PrimaryConnection(replicaSet, client.getOperator(), client.getTimeout())) {
             return connection.callPrimary(operation, request);
         }
-    }
-
-    Credentials getOperator() {
-        return client.getOperator();
-    }
-
-    PrimaryConnection connectToPrimary(List<NodeConfig> replicaSet) {
-        return new PrimaryConnection(replicaSet, client.getOperator(), client.getTimeout());
     }
 
     @Override

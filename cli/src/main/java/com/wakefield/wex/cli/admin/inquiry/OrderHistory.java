@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -25,6 +26,7 @@ final class OrderHistory {
     private final DayRecords records;
     private final TradingSessions sessions;
     private final Map<String, Long> knownSinceByGateway = new ConcurrentSkipListMap<>();
+    private final AtomicLong searchedUntilNs = new AtomicLong(Long.MAX_VALUE);
     private final Set<String> gatewayFailures = new ConcurrentSkipListSet<>();
 
     OrderHistory(DayRecords records, TradingSessions sessions) {
@@ -48,15 +50,18 @@ final class OrderHistory {
             return events;
         }
         List<OrderEvent> orderEvents = new ArrayList<>(searchSources(query.withOrderId(firstOrderId)));
-        events.stream()
-                .filter(event -> event.firstOrderId() != firstOrderId && query.orderId() != 0)
-                .forEach(orderEvents::add);
+        Set<OrderEvent> foundEvents = Set.copyOf(orderEvents);
+        events.stream().filter(event -> !foundEvents.contains(event)).forEach(orderEvents::add);
         return orderEvents;
     }
 
     /** Returns what may be missing from an answer that should cover the time from {@code startNs}. */
     List<String> listWarnings(long startNs) {
         List<String> warnings = new ArrayList<>();
+        if (searchedUntilNs.get() != Long.MAX_VALUE) {
+            warnings.add("the order's events are complete, but refusals and breaks after "
+                    + Timestamps.format(searchedUntilNs.get()) + " need a search with --to");
+        }
         gatewayFailures.forEach(failure -> warnings.add("the refusals of a gateway are missing: " + failure));
         knownSinceByGateway.forEach((gateway, sinceNs) -> {
             if (sinceNs > startNs) {
@@ -95,7 +100,13 @@ final class OrderHistory {
                 IntStream.range(0, records.getConfig().getPartitionCount())
                         .boxed()
                         .toList(),
-                partition -> readPages(query, page -> records.searchPartition(partition, page)));
+                partition -> readPages(query, page -> {
+                    OrderEvents result = records.searchPartition(partition, page);
+                    if (result.searchedUntilNs() != 0) {
+                        searchedUntilNs.accumulateAndGet(result.searchedUntilNs(), Math::min);
+                    }
+                    return result;
+                }));
     }
 
     private List<OrderEvent> searchGateway(NodeConfig gateway, OrderQuery query) {

@@ -3,20 +3,13 @@ package com.wakefield.wex.cli.admin.inquiry;
 import com.wakefield.wex.cli.admin.AdminClient;
 import com.wakefield.wex.cli.admin.AdminSubcommand;
 import com.wakefield.wex.cli.admin.SymbolScope;
-import com.wakefield.wex.cli.output.BufferedOutput;
-import com.wakefield.wex.cli.output.JsonList;
-import com.wakefield.wex.cli.output.TextTable;
+import com.wakefield.wex.cli.output.RowPrinter;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Side;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -39,9 +32,6 @@ public final class OrdersCommand extends AdminSubcommand {
         "cl_ord_id"
     };
 
-    /** The table is streamed, so a longer value moves the rest of its row. */
-    private static final int[] COLUMN_WIDTHS = {12, 7, 8, 4, 9, 15, 17, 16, 16, 0};
-
     @Option(names = "--member", paramLabel = "MEMBER", description = "Only this member's.")
     private @Nullable String member;
 
@@ -51,9 +41,6 @@ public final class OrdersCommand extends AdminSubcommand {
     @Option(names = "--json", description = "Prints JSON instead of a table.")
     private boolean json;
 
-    private final Long2ObjectHashMap<String> symbolTexts = new Long2ObjectHashMap<>();
-    private final Int2ObjectHashMap<String> priceTexts = new Int2ObjectHashMap<>();
-
     @Override
     protected void runCommand(AdminClient client) {
         ClusterConfig config = client.getConfig();
@@ -62,65 +49,32 @@ public final class OrdersCommand extends AdminSubcommand {
                 ? IntStream.range(0, config.getPartitionCount()).boxed().toList()
                 : List.of(SymbolScope.findListing(config, symbol).partition());
         List<Integer> selectedSessions = member == null ? List.of() : sessions.listSessions(member);
-        OpenOrderScan scan = new OpenOrderScan(new LiveRecords(client), sessions);
-        List<List<OpenOrderScan.Row>> orders = member != null && selectedSessions.isEmpty()
+        OpenOrderScan scan = new OpenOrderScan(client, sessions);
+        List<OpenOrderScan.Row> orders = member != null && selectedSessions.isEmpty()
                 ? List.of()
                 : scan.readOrders(partitions, selectedSessions, symbol == null ? Symbols.ALL : Symbols.encode(symbol));
+        RowPrinter<OpenOrderScan.Row> printer =
+                new RowPrinter<>(List.of(FIELD_NAMES), row -> listValues(row, sessions));
         if (json) {
-            JsonList list = new JsonList(getOutput(), "orders", FIELD_NAMES);
-            forEachRow(orders, sessions, list::addObject);
-            list.finishList();
+            printer.printJson("orders", orders);
         } else {
-            BufferedOutput output = new BufferedOutput(getOutput());
-            printRow(
-                    output,
-                    Arrays.stream(FIELD_NAMES)
-                            .map(name -> name.toUpperCase(Locale.ROOT))
-                            .toArray());
-            forEachRow(orders, sessions, values -> printRow(output, values));
-            output.flush();
+            printer.printTable(orders);
         }
         scan.getShardFailures().forEach(failure -> printProgress("warning: ClOrdIDs are missing, because " + failure));
     }
 
-    private void forEachRow(
-            List<List<OpenOrderScan.Row>> orders, TradingSessions sessions, Consumer<Object[]> consumer) {
-        for (List<OpenOrderScan.Row> rows : orders) {
-            String sessionMember = sessions.getMember(rows.get(0).session());
-            for (OpenOrderScan.Row row : rows) {
-                consumer.accept(new Object[] {
-                    sessionMember,
-                    row.session(),
-                    symbolTexts.computeIfAbsent(row.symbol(), (long key) -> Symbols.decode(key)),
-                    row.side() == Side.BUY ? "buy" : "sell",
-                    row.price() == 0 ? "" : priceTexts.computeIfAbsent(row.price(), (int key) -> Prices.format(key)),
-                    row.leavesQuantity(),
-                    row.exchangeOrderId(),
-                    row.orderId(),
-                    row.firstOrderId(),
-                    row.clOrdId()
-                });
-            }
-        }
-    }
-
-    private static void printRow(BufferedOutput output, Object[] values) {
-        StringBuilder line = output.getBuilder();
-        for (int column = 0; column < values.length; column++) {
-            int endIndex = line.length() + COLUMN_WIDTHS[column];
-            if (values[column] instanceof Number number) {
-                line.append(number.longValue());
-            } else {
-                String text = (String) values[column];
-                line.append(
-                        text.isEmpty()
-                                ? "-"
-                                : column == values.length - 1 ? TextTable.replaceControlCharacters(text) : text);
-            }
-            if (column < values.length - 1) {
-                line.append(" ".repeat(Math.max(0, endIndex - line.length()) + 2));
-            }
-        }
-        output.endLine();
+    private static Object[] listValues(OpenOrderScan.Row row, TradingSessions sessions) {
+        return new Object[] {
+            sessions.getMember(row.session()),
+            row.session(),
+            Symbols.decode(row.symbol()),
+            row.side() == Side.BUY ? "buy" : "sell",
+            row.price() == 0 ? "" : Prices.format(row.price()),
+            row.leavesQuantity(),
+            row.exchangeOrderId(),
+            row.orderId(),
+            row.firstOrderId(),
+            row.clOrdId()
+        };
     }
 }

@@ -7,5 +7,11 @@ import java.util.List;
  *
  * @param nextCursor where the search continues. After the last page of a FIX session, that finds later messages
  * @param knownSinceNs the node has no record of events before this time; 0 if it has the whole day
+ * @param searchedUntilNs if not 0, the order had reached its present state by this time, and the search ended there
  */
-public record OrderEvents(List<OrderEvent> events, long nextCursor, boolean complete, long knownSinceNs) {}
+public record OrderEvents(
+        List<OrderEvent> events, long nextCursor, boolean complete, long knownSinceNs, long searchedUntilNs) {
+    public static OrderEvents createPage(List<OrderEvent> events, long nextCursor, boolean complete) {
+        return new OrderEvents(events, nextCursor, complete, 0, 0);
+    }
+}

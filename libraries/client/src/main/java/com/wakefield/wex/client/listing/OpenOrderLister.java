@@ -3,8 +3,6 @@ package com.wakefield.wex.client.listing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.protocol.Frame;
-import com.wakefield.wex.protocol.ProtocolException;
-import com.wakefield.wex.protocol.codec.OpenOrderDecoder;
 import com.wakefield.wex.protocol.codec.OpenOrdersPageDecoder;
 import com.wakefield.wex.protocol.codec.OpenOrdersQueryEncoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
@@ -107,29 +105,18 @@ public final class OpenOrderLister {
                 || page.lastReportSequence() < sequences[partition]) {
             return;
         }
-        int length = frame.getPayloadLength(page);
-        if (length % OpenOrderRecords.FRAME_LENGTH != 0) {
-            throw new ProtocolException(
-                    "the payload of OpenOrdersPage has " + length + " bytes, which are no whole orders");
-        }
-        OpenOrderDecoder order = new OpenOrderDecoder();
-        for (int offset = 0; offset < length; offset += OpenOrderRecords.FRAME_LENGTH) {
-            order.wrap(
-                    frame.getBuffer(),
-                    frame.getPayloadOffset(page) + offset + Frame.HEADER_LENGTH,
-                    OpenOrderDecoder.BLOCK_LENGTH,
-                    OpenOrderDecoder.SCHEMA_VERSION);
-            ordersByFirstId.put(
-                    order.firstOrderId(),
-                    new RestingOrder(
-                            order.firstOrderId(),
-                            order.orderId(),
-                            order.exchangeOrderId(),
-                            order.symbol(),
-                            order.side(),
-                            order.price(),
-                            order.leavesQuantity()));
-        }
+        OpenOrderRecords.decodePage(
+                frame,
+                order -> ordersByFirstId.put(
+                        order.firstOrderId(),
+                        new RestingOrder(
+                                order.firstOrderId(),
+                                order.orderId(),
+                                order.exchangeOrderId(),
+                                order.symbol(),
+                                order.side(),
+                                order.price(),
+                                order.leavesQuantity())));
         sequences[partition] = page.lastReportSequence();
         cursorIndex = page.cursorIndex();
         cursorOrderId = page.cursorOrderId();

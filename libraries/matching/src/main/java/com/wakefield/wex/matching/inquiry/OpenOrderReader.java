@@ -65,6 +65,14 @@ public final class OpenOrderReader {
         return new Cursor(0, 0);
     }
 
+    /** Appends the order if it is open. */
+    public void findOrder(int session, long firstOrderId, OpenOrderRecords destination) {
+        int handle = state.orderIndex.find(session, firstOrderId);
+        if (handle != RecordPool.NULL) {
+            appendOrder(state.orders.getAddress(handle), destination);
+        }
+    }
+
     private long getSymbol(long order) {
         return state.books.get(Order.getListingIndex(order)).getSymbol();
     }

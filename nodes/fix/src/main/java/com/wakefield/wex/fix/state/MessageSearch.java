@@ -61,7 +61,7 @@ public final class MessageSearch {
     public static Function<SegmentFiles, OrderEvents> prepareSearch(FixState state, OrderQuery query) {
         SessionState session = state.findSession(query.session());
         return session == null
-                ? files -> new OrderEvents(List.of(), 0, true, 0)
+                ? files -> OrderEvents.createPage(List.of(), 0, true)
                 : new MessageSearch(session.getMessageStore(), query)::readPage;
     }
 
@@ -80,7 +80,7 @@ public final class MessageSearch {
         RecordBuffer records = new RecordBuffer(BlockLoader.RECORD_LENGTH);
         for (int index = 0; index < blockPositions.length; index++) {
             if (events.size() >= OrderQuery.PAGE_SIZE) {
-                return new OrderEvents(events, query.cursor() + index, false, 0);
+                return OrderEvents.createPage(events, query.cursor() + index, false);
             }
             long position = blockPositions[index];
             if (records.load(files, position, position + BlockLoader.RECORD_LENGTH) == 0) {
@@ -92,7 +92,7 @@ public final class MessageSearch {
         if (openBlock != null) {
             searchBlock(openBlock, 0, openSlotCount);
         }
-        return new OrderEvents(events, query.cursor() + blockPositions.length, openBlock != null, 0);
+        return OrderEvents.createPage(events, query.cursor() + blockPositions.length, openBlock != null);
     }
 
     /** A frame's attributes continue outside its slot, so this reads only the header and the block. */

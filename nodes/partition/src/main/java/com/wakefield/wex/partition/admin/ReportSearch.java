@@ -8,25 +8,30 @@ import com.wakefield.wex.partition.PartitionState;
 import com.wakefield.wex.partition.ReportBlock;
 import com.wakefield.wex.partition.SessionReports;
 import com.wakefield.wex.protocol.DeltaCodec;
+import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ReportListener;
+import com.wakefield.wex.protocol.codec.OpenOrderDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.order.OpenOrderRecords;
 import com.wakefield.wex.replication.log.SegmentFiles;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers an {@link OrderQuery} from one session's blocks of the output log. It needs no index of its own: times and
  * new order IDs ascend, so a binary search finds the first group of blocks. The cursor is the index of a group.
  */
 public final class ReportSearch {
-    /** Bounds the time of one page to about half a second. */
+    /** Half a million reports, which take about half a second. */
     private static final int MAX_GROUPS_PER_PAGE = 128;
 
     private final OrderQuery query;
     private final SessionReports reports;
     private final ReportBlock openBlock;
     private final boolean hasMonotonicTimes;
+    private final @Nullable OpenOrderDecoder openOrder;
     private final DeltaCodec codec = ReportBlock.createCodec();
     private final List<OrderEvent> events = new ArrayList<>();
 
@@ -38,6 +43,9 @@ public final class ReportSearch {
     /** Whether the order may be in this partition. Its first report can precede a time range or a cursor. */
     private boolean isOrderKnown;
 
+    /** Whether the reports so far include the order's last event. Only refusals and breaks can follow. */
+    private boolean isOrderSettled;
+
     /** Copies what it needs of {@code state}, so that another thread can call {@link #readPage}. */
     public ReportSearch(PartitionState state, OrderQuery query) {
         this.query = query;
@@ -45,6 +53,11 @@ public final class ReportSearch {
         this.reports = state.getReports(query.session()).copyIndex();
         this.openBlock = state.copyOpenBlock(query.session());
         this.hasMonotonicTimes = state.hasMonotonicTimes(query.session());
+        OpenOrderRecords found = new OpenOrderRecords();
+        state.getEngine().createOrderReader().findOrder(query.session(), query.orderId(), found);
+        this.openOrder = found.getCount() == 0
+                ? null
+                : new Frame().wrap(found.getBuffer(), 0).decode(new OpenOrderDecoder());
     }
 
     /** This blocks. It throws an {@link OperationException} at a block that is damaged or missing. */
@@ -53,15 +66,19 @@ public final class ReportSearch {
                 query.cursor() == 0 ? findFirstGroup(files) : (int) Math.min(query.cursor(), reports.getGroupCount());
         for (int index = firstIndex; index < reports.getGroupCount(); index++) {
             if (events.size() >= OrderQuery.PAGE_SIZE || index - firstIndex == MAX_GROUPS_PER_PAGE) {
-                return new OrderEvents(events, index, false, 0);
+                // Without an index of old orders' IDs, reading the rest of a large session's day would take many
+                // seconds.
+                return isOrderSettled && query.toNs() == Long.MAX_VALUE
+                        ? new OrderEvents(events, index, true, 0, lastTimeNs)
+                        : OrderEvents.createPage(events, index, false);
             }
             readGroup(files, index, Integer.MAX_VALUE, this::collectReport);
             if (hasPassedLastMatch()) {
-                return new OrderEvents(events, index, true, 0);
+                return OrderEvents.createPage(events, index, true);
             }
         }
         openBlock.decode(codec, this::collectReport);
-        return new OrderEvents(events, reports.getGroupCount(), true, 0);
+        return OrderEvents.createPage(events, reports.getGroupCount(), true);
     }
 
     /** Skips a group only if its last block proves that no match precedes it. */
@@ -87,7 +104,10 @@ public final class ReportSearch {
     /** An order that is not known when a higher ID has taken effect is in another partition, or in none. */
     private boolean hasPassedLastMatch() {
         return (hasMonotonicTimes && lastTimeNs > query.toNs())
-                || (query.orderId() != 0 && lastNewOrderId > query.orderId() && !isOrderKnown);
+                || (query.orderId() != 0
+                        && lastNewOrderId > query.orderId()
+                        && !isOrderKnown
+                        && query.toNs() == Long.MAX_VALUE);
     }
 
     private void readGroup(SegmentFiles files, int index, int maxBlockCount, ReportListener listener) {
@@ -104,9 +124,22 @@ public final class ReportSearch {
         }
     }
 
+    /** Under one ID, an order's open shares only fall. The caller looks up the ID of a replace again, by the first. */
+    private boolean settlesOrder(ReportDecoder report) {
+        if (report.symbolSequence() == 0) {
+            return !isOrderKnown && openOrder == null && report.reportType() != ReportType.DUPLICATE;
+        }
+        return report.leavesQuantity() == 0
+                || report.firstOrderId() != query.orderId()
+                || (openOrder != null
+                        && report.orderId() == openOrder.orderId()
+                        && report.leavesQuantity() == openOrder.leavesQuantity());
+    }
+
     private void collectReport(ReportDecoder report) {
         trackProgress(report);
         if (query.matchesIds(report.orderId(), report.firstOrderId())) {
+            isOrderSettled |= query.orderId() != 0 && settlesOrder(report);
             isOrderKnown = true;
             if (query.matchesTime(report.timestampNs())) {
                 events.add(OrderEvent.copyFrom(report));

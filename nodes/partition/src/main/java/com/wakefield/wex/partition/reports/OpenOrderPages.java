@@ -6,7 +6,6 @@ import com.wakefield.wex.protocol.codec.OpenOrdersPageEncoder;
 import com.wakefield.wex.protocol.codec.OpenOrdersQueryDecoder;
 import com.wakefield.wex.protocol.order.OpenOrderRecords;
 import com.wakefield.wex.transport.Connection;
-import org.agrona.concurrent.UnsafeBuffer;
 
 /** Answers a member's OpenOrdersQuery, which a gateway has passed on. */
 public final class OpenOrderPages {
@@ -22,8 +21,8 @@ public final class OpenOrderPages {
                         new OpenOrderReader.Cursor(query.cursorIndex(), query.cursorOrderId()),
                         PAGE_SIZE,
                         orders);
-        UnsafeBuffer payload = new UnsafeBuffer(orders.toByteArray());
-        gateway.append(new OpenOrdersPageEncoder(), payload, 0, payload.capacity())
+
+        gateway.append(new OpenOrdersPageEncoder(), orders.getBuffer(), 0, orders.getLength())
                 .queryId(query.queryId())
                 .cursorOrderId(next.firstOrderId())
                 .cursorIndex(next.listingIndex())
