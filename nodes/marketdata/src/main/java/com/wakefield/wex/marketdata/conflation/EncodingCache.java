@@ -34,8 +34,8 @@ public final class EncodingCache {
         this.encoder = encoder;
     }
 
-    /** Encodes the outdated books of {@code batch}. The loops are short, so that the cache misses overlap. */
-    void refreshEntries(UpdateBatch batch, int depth) {
+    /** Reads what the books of {@code batch} need. The loops are short, so that the cache misses overlap. */
+    void loadEntries(UpdateBatch batch, int depth) {
         if (entries.length < 2 * topics.getCount()) {
             setCapacity(2 * topics.getCount());
         }
@@ -54,13 +54,13 @@ public final class EncodingCache {
             sum += depth > Book.TOP_DEPTH ? topics.getRecords().loadDeepLevels(topicIndex) : 0;
         }
         batch.loadedSum = sum;
-        for (int index = 0; index < outdatedCount; index++) {
-            updateEntry(outdatedTopicIndexes[index], depth);
-        }
     }
 
-    /** Returns a result of the last {@link #refreshEntries}, which is valid until the next call of either. */
+    /** Returns the current version of a topic of the last {@link #loadEntries}. It is valid until the next call. */
     DirectBuffer getEncoding(int topicIndex, int depth) {
+        if (encodedVersions[getEntryIndex(topicIndex, depth)] != topics.getVersion(topicIndex)) {
+            updateEntry(topicIndex, depth);
+        }
         byte[] entry = entries[getEntryIndex(topicIndex, depth)];
         view.wrap(entry);
         view.wrap(entry, HEADER_LENGTH, view.getInt(LENGTH_OFFSET));

@@ -424,7 +424,7 @@ public final class SubscriberSession {
 
     /** Sends books of the batch until credit runs out or the sink closes this session, and returns their number. */
     private int sendBatch() {
-        encodings.refreshEntries(batch, depth);
+        encodings.loadEntries(batch, depth);
         for (int index = 0; index < batch.count; index++) {
             batch.changedSinceNs[index] = topics.getChangedSinceNs(
                     batch.topicIndexes[index], subscriptions.getSentVersion(batch.rows[index]));
