@@ -86,6 +86,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [itch-over-moldudp64](itch-over-moldudp64.md) | The full-depth feed as datagrams from relays, and its request server |
 | [feed-freshness](feed-freshness.md) | The age of a book on its reader's clock, and moves away from a lagging relay |
 | [feed-failover](feed-failover.md) | Failover within a second, and the congestion collapse that it first caused |
+| [fan-out-at-full-size](fan-out-at-full-size.md) | Where a book's time goes through three tiers, and the pauses that made its tail |
 | [feed-datagrams](feed-datagrams.md) | Conflated books over UDP, their repair after a loss, and the capacity of an edge relay |
 
 ## Operations

@@ -75,6 +75,8 @@ Real runs on a crowded host had a longest catch-up of 640 to 770 ms before pacin
 The first pacer could start without a measured rate, after two late acknowledgements in a quiet market, and then never gave credit again. In a run with 8,000 subscribers on a crowded host, 940 books stayed stale.
 `DatagramFeedTest.shouldKeepUpAfterLateAcknowledgementsInAQuietMarket` covers it.
 
+[A later entry](fan-out-at-full-size.md) shortens those headers, and has the runs at full size.
+
 ## Relay capacity
 
 With 8,000 of the default subscribers on loopback, one thread took 12.7 µs per datagram on a crowded host. Only a third was the kernel's, so `sendmmsg`, which saves a part of that third, was not built.

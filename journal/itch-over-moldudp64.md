@@ -22,4 +22,7 @@ The client library's `ItchClient` was not reused: it blocks in its own selector,
 
 `MoldIT` reads a day with Nassau's `MoldUDP64Client`: it starts late, loses packets and gets End of Session. `MoldChannelTest` has failover and random requests in the simulator.
 
-Neither a real multicast network nor the rate of a surge has been tried. A frozen publisher stops a channel for 2.5 s, since SoupBinTCP's heartbeats are a second apart; two relays that prefer different publishers hide that.
+On loopback at 380,000 messages/s, which is one partition's share of the surge, two of Nassau's readers each got all 4,214,332 messages. The second started 4 s late, and caught up within 2 s
+with 42,354 requests. The relay took 0.42 cores meanwhile, in one run on a crowded host.
+
+A multicast network has not been tried. A frozen publisher stops a channel for 2.5 s, since SoupBinTCP's heartbeats are a second apart; two relays that prefer different publishers hide that.

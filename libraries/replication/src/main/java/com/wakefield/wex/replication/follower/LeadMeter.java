@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
  * Measures how much sooner another replica than a follower's source knows of saved entries: the time from each of its
- * reports until the follower has reached that position. See journal/feed-latency.md.
+ * reports until the follower has reached that position. See journal/fan-out-at-full-size.md.
  */
 final class LeadMeter {
     /** Above the write pacing of the source's entries, which the other replica's reports do not have. */

@@ -1,0 +1,77 @@
+# Where a book's time goes with 250,000 subscribers
+
+## Problem
+
+With [datagrams](feed-datagrams.md), an edge relay on a 4-core machine served 12,000 subscribers with a p99 staleness of 151 to 264 ms, against an aim of 150, and its event loop was saturated.
+Slow subscribers caught up in 540 to 840 ms, against 450. Nobody had run 250,000.
+
+The plan was to move acknowledgements off the loop and to batch system calls. The measurements showed other causes.
+
+## The budget
+
+Staleness is the subscriber's interval plus the age of its books at the previous round. These are the `feed` stage's p50 / p99 in ms, with `feed_interval_ms = 20`. Hosts' clocks differed by some milliseconds.
+
+| Where | 250,000 subscribers, 24 edge relays, the full surge | 20,800 subscribers, 2 edge relays, half the surge |
+|---|---|---|
+| Publisher: median, worst | 7 / 19, 14 / 42 | 0 / 4, 15 / 67 |
+| First tier, which includes the publisher's 20 ms | 32 / 59 | 23 / 73 |
+| Edge relay | 34 / 80 | 24 / 74 |
+| Healthy subscribers' staleness | 144 / 343 on a host with 7,143; 340 / 1,800 on hosts with 14,286 | 122-127 / 188-236 |
+
+A tier adds about a millisecond, because it forwards on arrival. So the floor of the p99 is 100 ms, plus `feed_interval_ms`, plus about 5 for the path. On one quiet machine, three tiers have 112-116 / 126-135.
+The rest was pauses, of which two were the product's:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Full collections | 17 of 24 edge relays had one iteration of 180 to 400 ms, and three full collections where other relays had two. One with 12,000 sessions takes 184 ms. The serial collector makes one whenever the old generation or the metaspace grows; which of them it was is not known | A relay starts with 256 MiB, for sessions of 4 kB each, and every node with a metaspace threshold of 128 MiB |
+| Young collections | About 30 of 20 ms each per edge relay. `Mac.init` copies its key for each datagram | HMAC over `MessageDigest`. One collection per 13 s remains, of 4 to 11 ms, for the source addresses that the JDK allocates |
+| A slow source | A slow primary handed over and became a backup, so the publisher moved to exactly that machine. Its books were 88 ms old at p99, and it left a replica only at 150 ms | `LeadMeter`: a publisher moves once the other backup knows of saved entries 5 ms sooner. Round trips of probes were not used, since they miss a late replication |
+
+## The edge relay's loop
+
+A profile with 12,000 subscribers on loopback, at 6.6 µs per datagram: the kernel had 8% of the loop's time, and acknowledgements 18% in all. The rest was cache misses on books and sessions, and encoding. So `recvmmsg` was not built.
+
+| Change | Gain |
+|---|---|
+| An acknowledgement counts as late after a round, not after 50 ms. A reader that polls ten times a second had looked slow half of the time. So had every subscriber of a relay that was behind, which then skipped their rounds | With the next row, 25,400 to 20,000 acknowledgements/s |
+| `PackedBooks`: one message per round, and 12 bytes of header per book instead of 24. Ten tops of book now fit a slow reader's 500 bytes | Slow readers' staleness, p50 / p99: 177 / 411 to 164 / 356 ms |
+| Load a book's record only if its encoding is outdated | With both rows above, 4.2-6.1 to 3.3-4.1 µs per datagram in a benchmark without sockets, on a crowded host |
+| `-XX:-ClipInlining`, no bounds checks, the default trap limits | Nothing measurable in that benchmark |
+| `changedSinceNs` in units of 100 µs | Two bytes per book. Not kept: it changed what subscribers are told, and fit no more books into a read |
+| Loading all cache lines of a session before its round or its acknowledgement | Nothing in that benchmark: 4.5-5.0 µs with and without, three runs each. Not kept |
+
+**The real loop is no cheaper.** These are alternated runs of 12,000 subscribers behind three tiers on 16 CPUs, at 400,000 orders/s, unchecked. A range is over two load processes.
+
+| Version | Loop, cores | Senders, cores | Acknowledgements/s | Healthy p99, ms | Slow p99, ms | Slow catch-up, ms |
+|---|---|---|---|---|---|---|
+| 3fda334c | 0.75, 0.77 | 0.82, 0.86 | 25,500 | 130-133, 146-147 | 414, 421 | 510-710, 491-501 |
+| 996b7ad8 | 0.79, 0.79 | 0.83, 0.82 | 20,100 | 133-134, 134-135 | 350-358, 364-369 | 413-479, 457-499 |
+
+The second version also encoded books for which a slow reader had no credit, which it no longer does; that was not measured again. In the benchmark, a fifth of the time is encoding, a quarter is cache misses on books, and a fifth
+is copying. No single part is above 12%. The next step would be one flat record per book with its version, change times and top-of-book encoding, or parents that send encoded books.
+
+At full size, edge relays with 10,400 subscribers took 2.0 of their 4 cores, tunnels included. A loop per core would add its own upstream and encodings to that, so it was not built.
+
+## A killed relay
+
+A node accepted four connections per iteration, which protects a gateway's orders. A busy relay's iteration takes 2 ms. With 15,000 subscribers on three relays of one crowded machine, of which one is killed, one run each:
+
+| Logins per iteration | Healthy staleness, p99.9 / maximum | Check |
+|---|---|---|
+| 4 | 1.5-1.7 / 2.1 s | 68 violations of `FEED_CATCH_UP` |
+| **32** | 0.8-1.2 / 1.3-1.7 s | Clean |
+
+## What stands in the way
+
+- **Slow readers' catch-up** is 410 to 500 ms on a quiet machine. Such a reader takes 500 bytes every 100 ms. It must read the datagram in flight and ten books of 75 to 95 bytes with their headers, which for some readers is four reads:
+  400 ms plus the books' age of 25. One read fewer needs books that are a quarter shorter. Differences would probably not give that in a surge, where a book has dozens of events between two of its updates.
+- **`wex load` takes about 19 µs per datagram** on a crowded host: a fifth in the kernel, a fifth for decoding, and the rest in cache misses of many small objects. Fewer clock reads and hash lookups saved nothing measurable.
+  A small machine's tunnel takes about as much again. So it drives 7,000 checked subscribers with room to spare and 10,400 at 3.0 to 3.5 cores, but not 15,000. Two sockets each also limit a process to 9,000 under `ulimit -n 20000`.
+- **The publisher's interval** is a sixth of the floor. Halving it sends about 1.7 times as many differences between relays, by the symbols' rates.
+
+## Other loads
+
+| Load | Result |
+|---|---|
+| 100 subscribers of all 12,000 symbols at 100 ms, one account, 20,000 orders/s | Clean, with a staleness of 82 / 131 ms; the relay took 0.36 cores. The 339,000 lagging books of an earlier run were most likely the generator's: this run had 365,000, because books expired while it closed its subscribers one by one |
+| 10,000 subscribers that stall through the peak of 400,000 orders/s | Orders' p99 was 7.7 and 27 ms, against 6.7, 7.1, 35 and 40 without them. When all resumed at once, they were current in 580 to 910 ms, of which the generator's threads were behind for 490 to 840 |
