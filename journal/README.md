@@ -33,6 +33,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [sequencing-first](sequencing-first.md) | A primary whose own matcher may lag, and admission by the fastest replica |
 | [disk-bottleneck](disk-bottleneck.md) | Where the surge's time goes, the bytes on its one disk, and matcher threads or more partitions |
 | [congestion-window](congestion-window.md) | One window from measured queues, holding orders during a late sync, and a saturated gateway |
+| [pause-backlogs](pause-backlogs.md) | Refusals after pauses on half-idle machines, and when the window closes |
 | [report-source](report-source.md) | Changing the replica that sends reports, without work per session |
 | [slow-machines](slow-machines.md) | One health measure, and when a primary or a gateway gives its work away |
 | [failover-pause](failover-pause.md) | Why a killed process closed its sockets late; the failure detector; the standby connection |

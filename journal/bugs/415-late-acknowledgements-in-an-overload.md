@@ -9,10 +9,19 @@ Status: open for a saturated gateway, and for the start of a steep overload.
 **Attempts.** The matcher works in slices, replicas and gateways read within a budget, and [the window](../congestion-window.md) keeps the partition's queue at 1.5 ms. The bound now holds behind a saturated sequencer, and behind a matcher
 in a lasting overload on short links. What remains:
 
-- At a saturated gateway, an order may wait 5 ms in its socket, and its answer then waits for further iterations: 6 to 11 ms in all.
-- Until the first answer shows a queue, the gateway forwards 4,000 inputs per ms. From three times the capacity, those are acknowledged 6 to 25 ms late. With 3 ms round trips the window then oscillates, at 7 to 10 ms.
-- After a recent pause, the window waits for up to 60 ms before it limits anything.
+- At a saturated gateway, an order may wait 5 ms in its socket, and its answer then waits for further iterations: 5 to 9 ms in all.
+- Until the first answer shows a queue, the gateway forwards 4,000 inputs per ms. From three times the capacity, those are acknowledged 6 to 13 ms late.
+- After a recent pause, the window [waits for 5 ms of refusals](../pause-backlogs.md#the-window) before it limits anything.
 
-**Direction.** Pace a limited window, and let the primary admit by its matcher's measured speed. A lower limit would refuse the backlog of every pause.
+Three changes were tried for the saturated gateway, in the simulator at 2 and 3 times its capacity:
+
+| Change | Added delay, ms | Why it was not kept |
+|---|---|---|
+| None; the third 100 ms | 7.1 to 8.3 | |
+| A queue limit of 1.5 ms while the window is limiting; the first 100 ms, at twice the capacity | 4.7 to 8.7 | It refuses other members' orders during a flood |
+| `SessionCredit` keeps the mean wait at 0.6 ms, not the lowest at 1 ms; the third 100 ms | 2.7 to 3.7, with 104 instead of 79 to 109 thousand accepted | Pauses raise the mean too, so a credit might never end on a noisy machine. That was not measured |
+| The same, for only the wait before the reading iteration | 5.9 to 9.0 | The long iteration is the delay |
+
+**Direction.** The second of those, with a credit that ends when the gateway has idle time. For the start, let the primary admit by its matcher's measured speed. A lower limit would refuse the backlog of every pause.
 
 **Test.** `OverloadDelayTest.shouldAcknowledgeAcceptedOrdersAtMostTheQueueLimitLater` and `shouldAcknowledgeAtMostTheQueueLimitLaterAtTheStartOfASteepOverload` are expected failures.

@@ -56,3 +56,6 @@ test=gateway.OrderAttributesTest#shouldKeepEachOrdersAttributesThroughQueuesAFai
 test=gateway.OverloadDelayTest#shouldRefuseNothingAfterPausesAtAQuarterOfTheCapacity \
   define_mutation count-a-hold-as-a-queue BacklogMonitor \
   'heldNs += isHolding ? runningNs - pollNs : 0;' ''
+test=gateway.OverloadDelayTest#shouldReleaseHeldOrdersFasterThanNewOnesArrive \
+  define_mutation release-only-a-batch-per-iteration HeldOrders \
+  'release(1);' ''

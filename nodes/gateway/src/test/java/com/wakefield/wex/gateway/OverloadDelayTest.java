@@ -91,12 +91,18 @@ class OverloadDelayTest {
     /** The rest of each iteration takes as long as matching an entry, as with many gateways and slow system calls. */
     @Test
     void shouldDrainTheBacklogOfAPrimaryThatAppendsAnEntryInEachIteration() {
-        checkBacklogDrains(8);
+        checkBacklogDrains(8, 3 * STEP_NS);
     }
 
     @Test
     void shouldMatchMorePerIterationWhenThePrimarysBacklogIsLarger() {
-        checkBacklogDrains(12);
+        checkBacklogDrains(12, 3 * STEP_NS);
+    }
+
+    /** More than one batch of orders arrives per iteration. */
+    @Test
+    void shouldReleaseHeldOrdersFasterThanNewOnesArrive() {
+        checkBacklogDrains(8, 7 * STEP_NS);
     }
 
     /** Sequencing and matching together take three quarters of the primary's time, and matching half of a backup's. */
@@ -116,11 +122,11 @@ class OverloadDelayTest {
                 .isZero();
     }
 
-    private void checkBacklogDrains(int backupPauseMs) {
+    private void checkBacklogDrains(int backupPauseMs, long iterationCostNs) {
         SimulatedProcess primary = exchange.getProcess(exchange.getPrimary(0));
         primary.enableWriteDelay();
         primary.getLoop().addAgent(nowNs -> {
-            primary.chargeCpuTime(3 * STEP_NS);
+            primary.chargeCpuTime(iterationCostNs);
             return 0;
         });
         EventLoop loop = exchange.getSimulation().startProcess("test").getLoop();

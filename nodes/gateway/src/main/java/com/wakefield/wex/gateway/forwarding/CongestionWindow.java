@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 /**
  * The limit on the cost of the inputs that a gateway has in flight to one partition. On a path with pauses, it applies
  * only once the partition itself has been refusing orders for a while, so a backlog is never refused needlessly. On any
- * other path a queue can only be an overload, and it applies at once. See journal/congestion-window.md.
+ * other path a queue can only be an overload, and it applies at once. See journal/pause-backlogs.md.
  *
  * <p>All that was in flight when an input was sent has been answered within that input's latency. Scaling that cost to
  * the latency with a queue of {@link #TARGET_QUEUE_NS} gives the size that keeps the bottleneck busy, as in FAST TCP.
