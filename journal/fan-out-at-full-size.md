@@ -61,6 +61,10 @@ A node accepted four connections per iteration, which protects a gateway's order
 | 4 | 1.5-1.7 / 2.1 s | 68 violations of `FEED_CATCH_UP` |
 | **32** | 0.8-1.2 / 1.3-1.7 s | Clean |
 
+These maxima are too high, because the first image from another relay counts from the book's last known event.
+
+With 6,000 subscribers behind three tiers, an edge relay replaced a frozen parent 48 ms after it had noticed, and kept its subscribers. Those of a frozen edge relay went to the other two in equal parts. The check was clean.
+
 ## What stands in the way
 
 - **Slow readers' catch-up** is 410 to 500 ms on a quiet machine. Such a reader takes 500 bytes every 100 ms. It must read the datagram in flight and ten books of 75 to 95 bytes with their headers, which for some readers is four reads:
