@@ -64,7 +64,7 @@ class SlowMachineTest {
         long undisturbedNs = measureP99Ns();
 
         slowDown(primary, slowness);
-        member.sendOrdersForMs(700);
+        member.sendOrdersForMs(slowness == Slowness.PAUSES ? 350 : 700);
 
         assertThat(exchange.getPrimary(0)).isNotEqualTo(primary);
         assertThat(member.takeAnswers().stream()
@@ -268,11 +268,13 @@ class SlowMachineTest {
             startRandomPauses(node, node.equals(noisiest) ? 25 : 3);
         }
 
-        double initialShare = measureDelayedShare(4_000);
-        member.sendOrdersForMs(16_000);
-        member.takeAnswers();
+        for (int elapsedMs = 0; elapsedMs < 20_000 && moves.isEmpty(); elapsedMs++) {
+            member.sendOrdersForMs(1);
+        }
+        double initialShare = takeDelayedShare();
+        member.sendOrdersForMs(10_000);
 
-        assertThat(measureDelayedShare(10_000)).isLessThan(0.6 * initialShare);
+        assertThat(takeDelayedShare()).isLessThan(0.6 * initialShare);
         assertThat(moves).singleElement().asString().startsWith(noisiest.name());
     }
 
@@ -290,8 +292,7 @@ class SlowMachineTest {
     }
 
     /** Returns the share of the orders that are refused, or take 3 ms longer than the fastest. */
-    private double measureDelayedShare(int durationMs) {
-        member.sendOrdersForMs(durationMs);
+    private double takeDelayedShare() {
         List<Answer> answers = member.takeAnswers();
         long limitNs = answers.stream()
                         .filter(Answer::isAccepted)

@@ -21,6 +21,7 @@ public final class HealthMeter {
     public static final long UNKNOWN_DELAY_NS = Integer.MAX_VALUE;
 
     private static final int RECENT_SAMPLE_COUNT = 8;
+    private static final int LATEST_SAMPLE_COUNT = RECENT_SAMPLE_COUNT / 2;
     private static final int MAX_TICKS_PER_SAMPLE = 8;
 
     /** Pauses come at random, but the lowest of several round trips is steady, so fewer samples prove a change. */
@@ -51,7 +52,7 @@ public final class HealthMeter {
     private long sampleCount;
     private long meanNs;
     private double variance;
-    private long recentMeanNs;
+    private long currentDelayNs;
     private long moveThresholdNs;
     private long loadedDelayNs;
     private long loadedDelayExpiryNs = Long.MIN_VALUE;
@@ -109,7 +110,7 @@ public final class HealthMeter {
 
     /** Without this, work that makes any machine slow would circle among them. */
     public void onWorkMoved() {
-        loadedDelayNs = recentMeanNs;
+        loadedDelayNs = currentDelayNs;
         loadedDelayExpiryNs = loop.getNowNs() + LOADED_DELAY_LIFETIME_NS;
     }
 
@@ -135,7 +136,7 @@ public final class HealthMeter {
                 String.join(
                         " ",
                         "its own delay is",
-                        Long.toString(NANOSECONDS.toMicros(recentMeanNs)),
+                        Long.toString(NANOSECONDS.toMicros(currentDelayNs)),
                         "us, against",
                         Long.toString(NANOSECONDS.toMicros(otherUpperBoundNs)),
                         "us there"));
@@ -170,7 +171,7 @@ public final class HealthMeter {
             minNs = Math.min(minNs, recentNs);
             sumNs += recentNs;
         }
-        recentMeanNs = sumNs / RECENT_SAMPLE_COUNT;
+        long recentMeanNs = sumNs / RECENT_SAMPLE_COUNT;
         // An exponential mean is as accurate as a plain one of twice as many samples.
         long errorNs = (long) (STANDARD_ERROR_COUNT * Math.sqrt(variance / Math.min(sampleCount, 2L * MEAN_DIVISOR)));
         upperBoundNs = Math.max(meanNs + errorNs, recentMeanNs);
@@ -180,6 +181,16 @@ public final class HealthMeter {
             upperBoundNs = Math.max(upperBoundNs, roundTripNs);
         }
         moveThresholdNs = computeThresholdNs(Math.max(minNs, lastingRoundTripNs));
+        long latestMinNs = Long.MAX_VALUE;
+        long latestSumNs = 0;
+        for (int age = 1; age <= LATEST_SAMPLE_COUNT; age++) {
+            long sampleNs = recentSamplesNs[(int) ((sampleCount - age) % RECENT_SAMPLE_COUNT)];
+            latestMinNs = Math.min(latestMinNs, sampleNs);
+            latestSumNs += sampleNs;
+        }
+        currentDelayNs = Math.max(recentMeanNs, Math.max(latestSumNs / LATEST_SAMPLE_COUNT, lastingRoundTripNs));
+        // Half as many samples prove as much if the difference is far larger.
+        moveThresholdNs = Math.max(moveThresholdNs, computeThresholdNs(latestMinNs) / 4);
         if (sampleCount >= MEAN_DIVISOR) {
             long lastingDelayNs = Math.min(meanNs - errorNs, recentMeanNs);
             moveThresholdNs = Math.max(moveThresholdNs, (lastingDelayNs - MIN_LASTING_GAIN_NS) * 5 / 6);
