@@ -91,6 +91,11 @@ final class EchoGateway implements Acceptor, AutoCloseable {
                 "");
     }
 
+    /** Applies to the current connections. Thread-safe. */
+    void stopReading() {
+        loop.execute(() -> connections.forEach(connection -> connection.setReadEnabled(false)));
+    }
+
     /** Makes every session log in again and resend its unanswered requests. Thread-safe. */
     void closeConnections() {
         loop.execute(() -> {

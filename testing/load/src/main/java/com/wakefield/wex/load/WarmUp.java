@@ -20,7 +20,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.HdrHistogram.Histogram;
 import org.agrona.IoUtil;
 
@@ -36,14 +35,13 @@ final class WarmUp {
 
     private static final long RECONNECTION_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(700);
 
-    /** Before each reconnection, so that the sessions have requests to resend. */
+    /** Before each reconnection, so that the sessions have requests to resend, and their connections are reset. */
     private static final long SILENCE_NS = MILLISECONDS.toNanos(50);
 
     private WarmUp() {}
 
     /** Takes a second, or up to 12 where cores are free. Temporary files go under {@code outputDirectory}. */
     static void run(Path outputDirectory, SenderSettings settings) throws IOException, InterruptedException {
-        ClassPreloader.initializeSocketExceptions();
         ClassPreloader.initializePackages(
                 Histogram.class, Symbols.class, EventLoop.class, TradingSession.class, SubscriberLoad.class);
         Path directory = Files.createTempDirectory(outputDirectory, "warm-up");
@@ -52,9 +50,7 @@ final class WarmUp {
                 "--profile=" + (settings.spin() ? "steady" : "surge"),
                 "--rate=200000",
                 "--seconds=" + (settings.spin() ? MAX_SECONDS : 1));
-        AtomicBoolean isSilent = new AtomicBoolean();
-        try (EchoGateway gateway =
-                new EchoGateway((session, request) -> isSilent.get() ? null : chooseAnswer(request))) {
+        try (EchoGateway gateway = new EchoGateway((session, request) -> chooseAnswer(request))) {
             ClusterConfig config = gateway.createConfig();
             Traffic traffic = new ProfileTraffic(config, options);
             List<SessionPlan> sessions = SessionPlan.planShard(config, options, traffic);
@@ -78,10 +74,9 @@ final class WarmUp {
                     senders.throwIfFailed();
                     // The cancels of a gateway's failure would otherwise wait for the first run of this code.
                     if (clock.getMonotonicNs() - startNs < RECONNECTION_DURATION_NS) {
-                        isSilent.set(true);
+                        gateway.stopReading();
                         clock.sleepUntil(clock.getMonotonicNs() + SILENCE_NS);
                         gateway.closeConnections();
-                        isSilent.set(false);
                     }
                     statistics.takeSample(clock.getMonotonicNs() - startNs);
                 };

@@ -8,6 +8,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,23 +20,20 @@ import org.slf4j.LoggerFactory;
 public final class ClassPreloader {
     private static final Logger LOG = LoggerFactory.getLogger(ClassPreloader.class);
     private static final String CLASS_SUFFIX = ".class";
+    private static final Optional<ConstantPoolResolver> RESOLVER = ConstantPoolResolver.tryCreate();
 
     private ClassPreloader() {}
 
-    /** Initializes each class in the packages of {@code anchors}, and in their subpackages of the same JAR file. */
+    /**
+     * Initializes each class in the packages of {@code anchors}, and in their subpackages of the same JAR file, and
+     * resolves its references. So does the JDK's socket class, for the code that handles a connection's failure.
+     */
     public static void initializePackages(Class<?>... anchors) {
+        initializeClass("sun.nio.ch.SocketChannelImpl", ClassLoader.getSystemClassLoader());
         for (Class<?> anchor : anchors) {
             for (String name : listClassNames(anchor)) {
                 initializeClass(name, anchor.getClassLoader());
             }
-        }
-    }
-
-    /** The compiler discards the code that reads sockets when it throws or catches a class that is not loaded. */
-    public static void initializeSocketExceptions() {
-        for (String name :
-                List.of("java.io.EOFException", "java.net.ConnectException", "sun.net.ConnectionResetException")) {
-            initializeClass(name, ClassPreloader.class.getClassLoader());
         }
     }
 
@@ -58,8 +56,16 @@ public final class ClassPreloader {
 
     private static void initializeClass(String name, ClassLoader loader) {
         try {
-            Class.forName(name, true, loader);
-        } catch (ClassNotFoundException | LinkageError e) {
+            Class<?> initialized = Class.forName(name, true, loader);
+            if (RESOLVER.isPresent()) {
+                for (Class<?> referenced : RESOLVER.get().resolveClasses(initialized)) {
+                    // Other libraries' initializers can have side effects.
+                    if (Throwable.class.isAssignableFrom(referenced)) {
+                        Class.forName(referenced.getName(), true, referenced.getClassLoader());
+                    }
+                }
+            }
+        } catch (ReflectiveOperationException | LinkageError e) {
             LOG.debug("cannot initialize {}: {}", name, e.toString());
         }
     }

@@ -52,7 +52,6 @@ public record NodeWarmUp(ClusterConfig config, NodeConfig node, Path dataDirecto
     }
 
     private void preloadClasses() {
-        ClassPreloader.initializeSocketExceptions();
         ClassPreloader.initializePackages(Histogram.class, Symbols.class, EventLoop.class, TradingSession.class);
         ClassPreloader.initializePackages(
                 switch (node.kind()) {
