@@ -376,9 +376,9 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
         return dueNs;
     }
 
-    /** Returns this node's {@link HealthMeter#getUpperBoundNs}. */
+    /** Returns this node's {@link HealthMeter#getTypicalDelayNs}. */
     public long getMachineDelayNs() {
-        return protocol.getHandover().getHealthMeter().getUpperBoundNs();
+        return protocol.getHandover().getHealthMeter().getTypicalDelayNs();
     }
 
     /** Returns the recent peak of the heartbeats' round trips to the nearer live peer, or 0 if none is alive. */

@@ -197,7 +197,7 @@ final class ReportSourceSelector {
     private boolean canReturnFrom(ReplicaLink source) {
         ReplicaLink preferred = router.getCandidates().get(0);
         return (wasPreferredCurrent || isCurrent(preferred))
-                && !HealthMeter.isClearlySlower(preferred.getMachineDelayNs(), source.getMachineDelayNs());
+                && !HealthMeter.isSlower(preferred.getMachineDelayNs(), source.getMachineDelayNs());
     }
 
     /** Returns whether {@code link} has matched the last answered input about as early as the source. */

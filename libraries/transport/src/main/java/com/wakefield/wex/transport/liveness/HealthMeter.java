@@ -53,6 +53,7 @@ public final class HealthMeter {
     private long meanNs;
     private double variance;
     private long currentDelayNs;
+    private long typicalDelayNs;
     private long moveThresholdNs;
     private long loadedDelayNs;
     private long loadedDelayExpiryNs = Long.MIN_VALUE;
@@ -103,6 +104,11 @@ public final class HealthMeter {
         return upperBoundNs;
     }
 
+    /** Returns the delay that this node has had in each of its latest samples, or for long. One pause hardly counts. */
+    public long getTypicalDelayNs() {
+        return typicalDelayNs;
+    }
+
     /** Returns the upper bound that this node would have with work that is offered to it. */
     public long getExpectedDelayNs() {
         return loop.getNowNs() < loadedDelayExpiryNs ? Math.max(upperBoundNs, loadedDelayNs) : upperBoundNs;
@@ -121,6 +127,11 @@ public final class HealthMeter {
 
     public static boolean isClearlySlower(long lowerBoundNs, long otherUpperBoundNs) {
         return otherUpperBoundNs < computeThresholdNs(lowerBoundNs);
+    }
+
+    /** Returns whether the difference would repay a move if it lasted. */
+    public static boolean isSlower(long delayNs, long otherDelayNs) {
+        return otherDelayNs < computeLastingThresholdNs(delayNs);
     }
 
     /** Returns whether {@code roundTripNs} would make this node clearly slower than it has been, if it lasted. */
@@ -151,6 +162,10 @@ public final class HealthMeter {
 
     private static long computeThresholdNs(long lowerBoundNs) {
         return (lowerBoundNs - MIN_GAIN_NS) / 2;
+    }
+
+    private static long computeLastingThresholdNs(long delayNs) {
+        return (delayNs - MIN_LASTING_GAIN_NS) * 5 / 6;
     }
 
     private void addSample(long sampleNs) {
@@ -189,11 +204,12 @@ public final class HealthMeter {
             latestSumNs += sampleNs;
         }
         currentDelayNs = Math.max(recentMeanNs, Math.max(latestSumNs / LATEST_SAMPLE_COUNT, lastingRoundTripNs));
+        typicalDelayNs = Math.max(latestMinNs, Math.min(meanNs, recentMeanNs));
         // Half as many samples prove as much if the difference is far larger.
         moveThresholdNs = Math.max(moveThresholdNs, computeThresholdNs(latestMinNs) / 4);
         if (sampleCount >= MEAN_DIVISOR) {
             long lastingDelayNs = Math.min(meanNs - errorNs, recentMeanNs);
-            moveThresholdNs = Math.max(moveThresholdNs, (lastingDelayNs - MIN_LASTING_GAIN_NS) * 5 / 6);
+            moveThresholdNs = Math.max(moveThresholdNs, computeLastingThresholdNs(lastingDelayNs));
         }
     }
 }
