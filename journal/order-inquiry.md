@@ -36,3 +36,6 @@ A range of 100 ms takes 0.9 to 2.2 s, and any search for the median member 0.8 t
 
 **What stands in the way.** A long-lived order of the largest member still needs that session's whole day, at 1.2 million
 reports a second. Only an index of order IDs avoids that. It could be built from sealed segments, off the order path.
+
+**What failed.** The first FIX search took breaks from the partition, which has no record of a void fill, so it showed such a fill as valid.
+It now reads the session's stored trade cancels and News messages.

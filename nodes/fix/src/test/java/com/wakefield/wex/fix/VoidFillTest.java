@@ -3,14 +3,21 @@ package com.wakefield.wex.fix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
+import com.wakefield.wex.admin.inquiry.OrderEvent;
+import com.wakefield.wex.admin.inquiry.OrderEvents;
+import com.wakefield.wex.admin.inquiry.OrderQuery;
 import com.wakefield.wex.client.TradingSession;
 import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.fix.state.FixState;
+import com.wakefield.wex.fix.state.MessageSearch;
 import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
 import com.wakefield.wex.replication.JournalSummary;
+import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.replication.log.SegmentFiles;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -108,6 +115,59 @@ class VoidFillTest {
         seller.expectSilence();
         buyer.enterOrder("11=D|38=200|44=11");
         List.of("150=F|11=C", "150=F|11=B").forEach(seller::expectMessage);
+    }
+
+    @Test
+    void shouldShowAnOperatorEachVoidFillAfterTheNews() {
+        buyer.enterOrder("11=A|38=10000");
+        sellShares("valid", 30);
+        long keptPosition = readJournalEnd();
+        // Several blocks of the message store.
+        for (int count = 1; count <= 300; count++) {
+            sellShares("S" + count, 1);
+        }
+        recoverPartition(keptPosition);
+        expectReport(seller, "150=H|11=S300");
+        exchange.runForMs(1_000);
+
+        List<OrderEvent> events = searchMessages("fix-1", "A");
+        assertThat(events).hasSize(604);
+        assertThat(events.get(302).reason()).contains("are void");
+        assertThat(events.subList(303, 603)).extracting(OrderEvent::report).containsOnly("voided");
+        assertThat(events.subList(303, 603))
+                .extracting(OrderEvent::matchId)
+                .containsExactlyInAnyOrderElementsOf(
+                        events.subList(2, 302).stream().map(OrderEvent::matchId).toList());
+        assertThat(searchMessages("fix-2", "S7"))
+                .extracting(OrderEvent::report)
+                .containsExactly("accepted", "filled", "news", "voided", "canceled");
+        assertThat(searchMessages("fix-2", "valid"))
+                .extracting(OrderEvent::report)
+                .containsExactly("accepted", "filled", "news");
+    }
+
+    private List<OrderEvent> searchMessages(String username, String clOrdId) {
+        Replica<?> replica = ((FixGatewayNode) exchange.getNode(exchange.getFixPrimary())).getReplica();
+        OrderQuery query = new OrderQuery(
+                exchange.getConfig().tradingDay(),
+                exchange.getAccount(username).session(),
+                0,
+                clOrdId,
+                0,
+                Long.MAX_VALUE,
+                false,
+                0);
+        List<OrderEvent> events = new ArrayList<>();
+        OrderEvents page = OrderEvents.createPage(List.of(), 0, false);
+        try (SegmentFiles files = replica.getOutputLog().openFiles()) {
+            while (!page.complete()) {
+                page = MessageSearch.prepareSearch(
+                                (FixState) replica.getStateMachine(), query.withCursor(page.nextCursor()))
+                        .apply(files);
+                events.addAll(page.events());
+            }
+        }
+        return events;
     }
 
     private static void expectReport(TestInitiator receiver, String expected) {

@@ -6,7 +6,6 @@ import com.wakefield.wex.admin.inquiry.OrderEvents;
 import com.wakefield.wex.admin.inquiry.OrderQuery;
 import com.wakefield.wex.cli.output.Timestamps;
 import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.protocol.codec.ReportType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -82,17 +81,11 @@ final class OrderHistory {
         return concatenateResults(searches, Supplier::get);
     }
 
-    /** The shard has all refusals too. Its stored break of a fill lacks the trade, so that comes from the partition. */
+    /** The shard has all refusals too. A News message that precedes an order cannot void its reports. */
     private List<OrderEvent> searchFixSession(int shard, OrderQuery query) {
-        List<OrderEvent> events = readPages(query, page -> records.searchFixShard(shard, page));
-        if (query.orderId() != 0
-                ? events.stream().anyMatch(event -> event.hasType(ReportType.FILLED))
-                : !query.hasId()) {
-            searchPartitions(query).stream()
-                    .filter(event -> event.hasType(ReportType.BROKEN))
-                    .forEach(events::add);
-        }
-        return events;
+        return readPages(query, page -> records.searchFixShard(shard, page)).stream()
+                .dropWhile(event -> query.hasId() && OrderEvent.isNews(event))
+                .toList();
     }
 
     private List<OrderEvent> searchPartitions(OrderQuery query) {

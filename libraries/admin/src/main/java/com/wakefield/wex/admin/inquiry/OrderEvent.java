@@ -11,7 +11,7 @@ import java.util.Locale;
  * What the exchange told a session about an order. A field that does not apply is 0 or empty.
  *
  * @param request the action of the request that this answers
- * @param report a {@link ReportType}, in lower case like the other names
+ * @param report a {@link ReportType}, in lower case like the other names. A FIX session also has "voided" and "news"
  */
 public record OrderEvent(
         long timeNs,
@@ -30,6 +30,13 @@ public record OrderEvent(
         int leavesQuantity,
         long exchangeOrderId,
         long matchId) {
+
+    private static final String NEWS = "news";
+
+    /** Returns the event of a FIX News message, with its {@code text} as the reason. */
+    public static OrderEvent createNews(long timeNs, int session, String text) {
+        return new OrderEvent(timeNs, session, "", NEWS, text, 0, 0, "", "", 0, "", 0, 0, 0, 0, 0);
+    }
 
     public static OrderEvent copyFrom(ReportDecoder report) {
         return new OrderEvent(
@@ -55,8 +62,8 @@ public record OrderEvent(
         return constant.name().toLowerCase(Locale.ROOT);
     }
 
-    public boolean hasType(ReportType type) {
-        return report.equalsIgnoreCase(type.name());
+    public static boolean isNews(OrderEvent event) {
+        return event.report.equals(NEWS);
     }
 
     /** A refusal repeats its request's fields, whose use depends on the action. */

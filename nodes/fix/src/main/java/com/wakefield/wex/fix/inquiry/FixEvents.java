@@ -9,6 +9,7 @@ import com.wakefield.wex.fix.message.FixReason;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.FixOrderDecoder;
 import com.wakefield.wex.protocol.codec.FixOrderMessageDecoder;
+import com.wakefield.wex.protocol.codec.FixTradeCancelMessageDecoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
@@ -49,6 +50,27 @@ public final class FixEvents {
                 order.leavesQuantity(),
                 order.exchangeOrderId(),
                 isFill(message) ? message.matchId() : 0);
+    }
+
+    /** Returns the event of an ExecType H: an operator's break of {@code fill}, or its loss in a recovery. */
+    public static OrderEvent createTradeCancel(OrderEvent fill, FixTradeCancelMessageDecoder cancel) {
+        return new OrderEvent(
+                cancel.transactNs(),
+                fill.session(),
+                "",
+                cancel.symbolSequence() == 0 ? "voided" : OrderEvent.formatName(ReportType.BROKEN),
+                formatReason(cancel.reason()),
+                fill.orderId(),
+                fill.firstOrderId(),
+                fill.clOrdId(),
+                "",
+                fill.symbol(),
+                fill.side(),
+                fill.quantity(),
+                fill.price(),
+                cancel.order().leavesQuantity(),
+                fill.exchangeOrderId(),
+                fill.matchId());
     }
 
     private static ReportType getReportType(FixOrderMessageDecoder message) {

@@ -2,6 +2,7 @@ package com.wakefield.wex.fix.state;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.admin.inquiry.OrderEvent;
 import com.wakefield.wex.admin.inquiry.OrderEvents;
@@ -10,11 +11,15 @@ import com.wakefield.wex.fix.inquiry.FixEvents;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.FixOrderDecoder;
 import com.wakefield.wex.protocol.codec.FixOrderMessageDecoder;
+import com.wakefield.wex.protocol.codec.FixSessionMessageDecoder;
+import com.wakefield.wex.protocol.codec.FixTradeCancelMessageDecoder;
 import com.wakefield.wex.replication.log.RecordBuffer;
 import com.wakefield.wex.replication.log.SegmentFiles;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
@@ -23,35 +28,44 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers an {@link OrderQuery} from the messages that a session has been sent, refusals included. It reads them all,
- * in pages. The cursor is the number of a block.
+ * in pages. All News messages of the time range match, since they can void any order's reports.
+ *
+ * <p>The cursor's low 32 bits are a message index. A trade cancel refers to its fill, whose block only the state's
+ * thread can locate. So the page ends there, and the cursor's high bits have that block's number plus 1.
  */
 public final class MessageSearch {
     /** 50 MB. */
     private static final int MAX_BLOCKS_PER_PAGE = 2_048;
 
+    private static final int SLOTS_PER_BLOCK = MessageStore.SLOTS_PER_BLOCK;
+
     private final OrderQuery query;
     private final UnsafeBuffer clOrdId;
     private final UnsafeBuffer storedId = new UnsafeBuffer();
-    private final long[] blockPositions;
-    private final @Nullable UnsafeBuffer openBlock;
-    private final int openSlotCount;
+    private final long firstIndex;
+    private final long messageCount;
+    private final long fillBlockNumber;
+    private final Map<Long, Long> positionsByBlockNumber = new HashMap<>();
+    private final UnsafeBuffer openBlock;
     private final List<OrderEvent> events = new ArrayList<>();
     private final Frame frame = new Frame();
     private final FixOrderMessageDecoder message = new FixOrderMessageDecoder();
 
     private MessageSearch(MessageStore store, OrderQuery query) {
-        long sealedCount = (store.getLastIndex() + 1) / MessageStore.SLOTS_PER_BLOCK;
-        long endNumber = Math.min(sealedCount, query.cursor() + MAX_BLOCKS_PER_PAGE);
         this.query = query;
         this.clOrdId =
                 new UnsafeBuffer(Arrays.copyOf(query.clOrdId().getBytes(ISO_8859_1), FixOrderDecoder.clOrdIdLength()));
-        this.blockPositions = LongStream.range(query.cursor(), endNumber)
-                .map(number -> store.getBlockPosition(number * MessageStore.SLOTS_PER_BLOCK))
-                .toArray();
-        this.openBlock = endNumber == sealedCount
-                ? new UnsafeBuffer(store.getOpenBlock().byteArray().clone())
-                : null;
-        this.openSlotCount = (int) ((store.getLastIndex() + 1) % MessageStore.SLOTS_PER_BLOCK);
+        this.firstIndex = Integer.toUnsignedLong((int) query.cursor());
+        this.messageCount = store.getLastIndex() + 1;
+        this.fillBlockNumber = (query.cursor() >>> Integer.SIZE) - 1;
+        this.openBlock = new UnsafeBuffer(store.getOpenBlock().byteArray().clone());
+        long firstBlockNumber = firstIndex / SLOTS_PER_BLOCK;
+        LongStream.concat(
+                        LongStream.of(fillBlockNumber),
+                        LongStream.range(firstBlockNumber, firstBlockNumber + MAX_BLOCKS_PER_PAGE))
+                .filter(number -> number >= 0 && number < messageCount / SLOTS_PER_BLOCK)
+                .forEach(
+                        number -> positionsByBlockNumber.put(number, store.getBlockPosition(number * SLOTS_PER_BLOCK)));
     }
 
     /**
@@ -77,48 +91,87 @@ public final class MessageSearch {
     }
 
     private OrderEvents readPage(SegmentFiles files) {
+        DirectBuffer fillBlock = loadBlock(files, fillBlockNumber, new RecordBuffer(BlockLoader.RECORD_LENGTH));
         RecordBuffer records = new RecordBuffer(BlockLoader.RECORD_LENGTH);
-        for (int index = 0; index < blockPositions.length; index++) {
-            if (events.size() >= OrderQuery.PAGE_SIZE) {
-                return OrderEvents.createPage(events, query.cursor() + index, false);
+        DirectBuffer block = null;
+        for (long index = firstIndex; index < messageCount; index++) {
+            if (block == null || index % SLOTS_PER_BLOCK == 0) {
+                block = loadBlock(files, index / SLOTS_PER_BLOCK, records);
             }
-            long position = blockPositions[index];
-            if (records.load(files, position, position + BlockLoader.RECORD_LENGTH) == 0) {
-                throw new OperationException("the output log has no intact record at position " + position
-                        + "; check that the archive is mounted, and run 'wex journal verify'");
+            if (block == null || events.size() >= OrderQuery.PAGE_SIZE) {
+                return OrderEvents.createPage(events, index, false);
             }
-            searchBlock(records.getBuffer(), records.getRecord(0).getPayloadOffset(), MessageStore.SLOTS_PER_BLOCK);
-        }
-        if (openBlock != null) {
-            searchBlock(openBlock, 0, openSlotCount);
-        }
-        return OrderEvents.createPage(events, query.cursor() + blockPositions.length, openBlock != null);
-    }
 
-    /** A frame's attributes continue outside its slot, so this reads only the header and the block. */
-    private void searchBlock(DirectBuffer buffer, int blockOffset, int slotCount) {
-        for (int slot = 0; slot < slotCount; slot++) {
-            int offset = blockOffset + MessageStore.getSlotOffset(slot) + MessageStore.FRAME_OFFSET;
-            if (Frame.readLength(buffer, offset) > 0
-                    && frame.wrap(buffer, offset).getType() == FixOrderMessageDecoder.TEMPLATE_ID) {
-                message.wrap(
-                        buffer,
-                        offset + Frame.HEADER_LENGTH,
-                        FixOrderMessageDecoder.BLOCK_LENGTH,
-                        FixOrderMessageDecoder.SCHEMA_VERSION);
-                if (matchesQuery()) {
-                    events.add(FixEvents.createEvent(query.session(), message));
+            int type = wrapMessage(block, index);
+            if (type == FixOrderMessageDecoder.TEMPLATE_ID) {
+                collectOrderMessage();
+            } else if (type == FixSessionMessageDecoder.TEMPLATE_ID && !query.fillsOnly()) {
+                collectNews(block.getLong(MessageStore.getSlotOffset(index)));
+            } else if (type == FixTradeCancelMessageDecoder.TEMPLATE_ID && !query.fillsOnly()) {
+                FixTradeCancelMessageDecoder cancel = frame.decode(new FixTradeCancelMessageDecoder());
+                long blockNumber = cancel.fillIndex() / SLOTS_PER_BLOCK;
+                if (fillBlock == null || blockNumber != fillBlockNumber) {
+                    return OrderEvents.createPage(events, ((blockNumber + 1) << Integer.SIZE) | index, false);
                 }
+                collectTradeCancel(cancel, fillBlock);
             }
+        }
+        return OrderEvents.createPage(events, messageCount, true);
+    }
+
+    /** Returns null if this page does not have the position of block {@code number}. */
+    private @Nullable DirectBuffer loadBlock(SegmentFiles files, long number, RecordBuffer records) {
+        Long position = positionsByBlockNumber.get(number);
+        if (position == null) {
+            return number == messageCount / SLOTS_PER_BLOCK ? openBlock : null;
+        }
+        if (records.load(files, position, position + BlockLoader.RECORD_LENGTH) == 0) {
+            throw new OperationException("the output log has no intact record at position " + position
+                    + "; check that the archive is mounted, and run 'wex journal verify'");
+        }
+        return new UnsafeBuffer(
+                records.getBuffer(), records.getRecord(0).getPayloadOffset(), MessageStore.BLOCK_LENGTH);
+    }
+
+    /**
+     * Returns the type of message {@code index}, or 0 for an empty slot. An order message's attributes continue outside
+     * its slot, so {@code message} has only its fixed fields.
+     */
+    private int wrapMessage(DirectBuffer block, long index) {
+        int offset = MessageStore.getSlotOffset(index) + MessageStore.FRAME_OFFSET;
+        message.wrap(
+                block,
+                offset + Frame.HEADER_LENGTH,
+                FixOrderMessageDecoder.BLOCK_LENGTH,
+                FixOrderMessageDecoder.SCHEMA_VERSION);
+        return Frame.readLength(block, offset) > 0 ? frame.wrap(block, offset).getType() : 0;
+    }
+
+    private void collectOrderMessage() {
+        if (FixEvents.isEvent(message)
+                && query.matchesTime(message.transactNs())
+                && (!query.fillsOnly() || FixEvents.isFill(message))
+                && matchesIds()) {
+            events.add(FixEvents.createEvent(query.session(), message));
         }
     }
 
-    private boolean matchesQuery() {
-        if (!FixEvents.isEvent(message)
-                || !query.matchesTime(message.transactNs())
-                || (query.fillsOnly() && !FixEvents.isFill(message))) {
-            return false;
+    private void collectNews(long timeNs) {
+        FixSessionMessageDecoder news = frame.decode(new FixSessionMessageDecoder());
+        if (news.msgType() == FIX44MsgTypes.News && query.matchesTime(timeNs)) {
+            events.add(OrderEvent.createNews(timeNs, query.session(), news.text()));
         }
+    }
+
+    private void collectTradeCancel(FixTradeCancelMessageDecoder cancel, DirectBuffer fillBlock) {
+        if (query.matchesTime(cancel.transactNs())
+                && wrapMessage(fillBlock, cancel.fillIndex()) == FixOrderMessageDecoder.TEMPLATE_ID
+                && matchesIds()) {
+            events.add(FixEvents.createTradeCancel(FixEvents.createEvent(query.session(), message), cancel));
+        }
+    }
+
+    private boolean matchesIds() {
         FixOrderDecoder order = message.order();
         return query.matchesIds(order.orderId(), order.firstOrderId())
                 || matchesClOrdId(order.offset() + FixOrderDecoder.clOrdIdEncodingOffset())
