@@ -42,6 +42,8 @@ final class InputReceiver {
     private long nextLinkSequence;
     private long sentNs;
     private long upstreamQueuedNs;
+    private long measuredNs;
+    private long recentWaitStartNs;
     private long recentWaitNs;
     private long socketBusyNs;
 
@@ -114,8 +116,9 @@ final class InputReceiver {
                         ? input.getLength() - Requests.INPUT_FRAME_LENGTH - attributes.getLength()
                         : attributes.getLength());
         long waitStartNs = Math.max(socketArrivalNs - upstreamQueuedNs, sentNs);
-        recentWaitNs = loop.getRunningClock().measureSinceNs(waitStartNs);
-        socketBusyNs = loop.getRunningClock().measureSinceNs(socketArrivalNs);
+        if (waitStartNs != recentWaitStartNs || loop.getNowNs() != measuredNs) {
+            measureWaits(waitStartNs, socketArrivalNs);
+        }
         if (!heldOrders.tryHold(input, recentWaitNs)) {
             append(input, waitStartNs);
         }
@@ -138,6 +141,14 @@ final class InputReceiver {
         if (session < 1 || session > MarketRules.MAX_SESSION || excessLength != 0) {
             throw new ProtocolException("malformed input of session " + session + " with length " + input.getLength());
         }
+    }
+
+    /** The orders of one batch and one read have the same waits. */
+    private void measureWaits(long waitStartNs, long socketArrivalNs) {
+        measuredNs = loop.getNowNs();
+        recentWaitStartNs = waitStartNs;
+        recentWaitNs = loop.getRunningClock().measureSinceNs(waitStartNs);
+        socketBusyNs = loop.getRunningClock().measureSinceNs(socketArrivalNs);
     }
 
     private void append(Frame input) {

@@ -12,7 +12,7 @@ import org.agrona.UnsafeApi;
  * Little-endian access to byte arrays. An {@code UnsafeBuffer} may wrap native memory, so the compiler reloads its
  * fields after every access.
  */
-final class ByteArrays {
+public final class ByteArrays {
     private static final VarHandle CHARS = MethodHandles.byteArrayViewVarHandle(char[].class, LITTLE_ENDIAN);
     private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, LITTLE_ENDIAN);
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
@@ -20,7 +20,7 @@ final class ByteArrays {
 
     private ByteArrays() {}
 
-    static char getChar(byte[] array, int offset) {
+    public static char getChar(byte[] array, int offset) {
         return (char) CHARS.get(array, offset);
     }
 
@@ -28,7 +28,7 @@ final class ByteArrays {
         return (int) INTS.get(array, offset);
     }
 
-    static long getLong(byte[] array, int offset) {
+    public static long getLong(byte[] array, int offset) {
         return (long) LONGS.get(array, offset);
     }
 
@@ -42,7 +42,7 @@ final class ByteArrays {
         array[offset] = (byte) value;
     }
 
-    static void putChar(byte[] array, int offset, long value) {
+    public static void putChar(byte[] array, int offset, long value) {
         CHARS.set(array, offset, (char) value);
     }
 
@@ -50,7 +50,7 @@ final class ByteArrays {
         INTS.set(array, offset, (int) value);
     }
 
-    static void putLong(byte[] array, int offset, long value) {
+    public static void putLong(byte[] array, int offset, long value) {
         LONGS.set(array, offset, value);
     }
 }

@@ -4,13 +4,12 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
-import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
-import com.wakefield.wex.protocol.codec.OrderInputEncoder;
+import com.wakefield.wex.protocol.packing.ByteArrays;
 import com.wakefield.wex.transport.timing.OrderLimits;
 import com.wakefield.wex.transport.timing.RefusalCause;
-import org.agrona.ExpandableDirectByteBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The gateways' inputs of a primary's next entry. The limits are applied to all of them at the time that becomes the
@@ -20,15 +19,23 @@ public final class InputBatch {
     /** An entry is matched whole, and its length does not bound the number of packed orders closely enough. */
     public static final int CAPACITY = 448;
 
+    // Offsets in an OrderInput frame.
+    private static final int QUEUED_US_OFFSET = Frame.HEADER_LENGTH + OrderInputDecoder.queuedUsEncodingOffset();
+    private static final int DEADLINE_OFFSET = Frame.HEADER_LENGTH + OrderInputDecoder.deadlineNsEncodingOffset();
+    private static final int EXPIRED_OFFSET = Frame.HEADER_LENGTH + OrderInputDecoder.expiredEncodingOffset();
+
     private final OrderLimits limits;
     private final BacklogMonitor backlog;
-    private final ExpandableDirectByteBuffer buffer =
-            new ExpandableDirectByteBuffer(CAPACITY * Requests.INPUT_FRAME_LENGTH);
+
+    /** No other input of a gateway is longer than the longest order. */
+    private final byte[] bytes = new byte[CAPACITY * Requests.MAX_INPUT_FRAME_LENGTH];
+
+    private final UnsafeBuffer buffer = new UnsafeBuffer(bytes);
     private final int[] offsets = new int[CAPACITY + 1];
+    private final boolean[] isOrder = new boolean[CAPACITY];
     private final long[] waitStartsNs = new long[CAPACITY];
     private final Frame frame = new Frame();
     private final OrderInputDecoder orderDecoder = new OrderInputDecoder();
-    private final OrderInputEncoder orderEncoder = new OrderInputEncoder();
     private int size;
 
     public InputBatch(OrderLimits limits, BacklogMonitor backlog) {
@@ -42,7 +49,8 @@ public final class InputBatch {
 
     /** Copies {@code input}, whose {@code queuedUs} lacks its wait since the monotonic time {@code waitStartNs}. */
     public void add(Frame input, long waitStartNs) {
-        buffer.putBytes(offsets[size], input.getBuffer(), input.getOffset(), input.getLength());
+        input.getBuffer().getBytes(input.getOffset(), bytes, offsets[size], input.getLength());
+        isOrder[size] = input.getType() == OrderInputDecoder.TEMPLATE_ID;
         waitStartsNs[size] = waitStartNs;
         offsets[size + 1] = offsets[size] + input.getLength();
         size++;
@@ -52,9 +60,13 @@ public final class InputBatch {
     public void applyLimits() {
         long backlogDelayNs = backlog.getMatcherDelayNs();
         boolean isStalled = backlog.isStalled();
+        long socketNs = 0;
         for (int index = 0; index < size; index++) {
-            if (getInput(index).getType() == OrderInputDecoder.TEMPLATE_ID) {
-                applyLimits(offsets[index] + Frame.HEADER_LENGTH, waitStartsNs[index], backlogDelayNs, isStalled);
+            if (index == 0 || waitStartsNs[index] != waitStartsNs[index - 1]) {
+                socketNs = limits.measureWaitNs(0, waitStartsNs[index]);
+            }
+            if (isOrder[index]) {
+                applyLimits(offsets[index], socketNs, backlogDelayNs, isStalled);
             }
         }
     }
@@ -68,29 +80,28 @@ public final class InputBatch {
         size = 0;
     }
 
-    private void applyLimits(int offset, long waitStartNs, long backlogDelayNs, boolean isStalled) {
-        orderDecoder.wrap(buffer, offset, OrderInputDecoder.BLOCK_LENGTH, ProtocolVersion.CURRENT);
-        long queuedNs =
-                limits.measureWaitNs(MICROSECONDS.toNanos(orderDecoder.queuedUs()), waitStartNs) + backlogDelayNs;
-        long deadlineNs = orderDecoder.deadlineNs();
+    private void applyLimits(int offset, long socketNs, long backlogDelayNs, boolean isStalled) {
+        long upstreamNs = MICROSECONDS.toNanos(ByteArrays.getChar(bytes, offset + QUEUED_US_OFFSET));
+        long queuedNs = upstreamNs + socketNs + backlogDelayNs;
+        long deadlineNs = ByteArrays.getLong(bytes, offset + DEADLINE_OFFSET);
         if (deadlineNs != OrderLimits.NO_DEADLINE) {
             queuedNs = limits.computeQueuedNs(queuedNs, deadlineNs);
         }
-        boolean isExpired = (queuedNs > OrderLimits.MAX_QUEUED_NS || isStalled)
-                && !Requests.isCancel(orderDecoder.request().action());
+        boolean isExpired = (queuedNs > OrderLimits.MAX_QUEUED_NS || isStalled) && !isCancel(offset);
         if (isExpired) {
-            limits.recordRefusal(findCause(waitStartNs, backlogDelayNs), deadlineNs);
+            limits.recordRefusal(findCause(upstreamNs, socketNs, backlogDelayNs), deadlineNs);
         }
-        orderEncoder
-                .wrap(buffer, offset)
-                .queuedUs(Requests.toQueuedUs(queuedNs))
-                .expired(Booleans.encode(isExpired))
-                .deadlineNs(OrderLimits.NO_DEADLINE);
+        ByteArrays.putChar(bytes, offset + QUEUED_US_OFFSET, Requests.toQueuedUs(queuedNs));
+        ByteArrays.putLong(bytes, offset + DEADLINE_OFFSET, OrderLimits.NO_DEADLINE);
+        bytes[offset + EXPIRED_OFFSET] = (byte) Booleans.encode(isExpired).value();
     }
 
-    private RefusalCause findCause(long waitStartNs, long backlogDelayNs) {
-        long upstreamNs = MICROSECONDS.toNanos(orderDecoder.queuedUs());
-        long socketNs = limits.measureWaitNs(0, waitStartNs);
+    private boolean isCancel(int offset) {
+        return Requests.isCancel(
+                frame.wrap(buffer, offset).decode(orderDecoder).request().action());
+    }
+
+    private static RefusalCause findCause(long upstreamNs, long socketNs, long backlogDelayNs) {
         if (upstreamNs + socketNs + backlogDelayNs <= OrderLimits.MAX_QUEUED_NS) {
             return RefusalCause.STALL;
         }
