@@ -65,6 +65,31 @@ These maxima are too high, because the first image from another relay counts fro
 
 With 6,000 subscribers behind three tiers, an edge relay replaced a frozen parent 48 ms after it had noticed, and kept its subscribers. Those of a frozen edge relay went to the other two in equal parts. The check was clean.
 
+## The second run at full size
+
+250,000 subscribers on 36 hosts, in the full surge for 170 s, with all of the above. Ranges are over the 72 load processes.
+
+| Measure | Result |
+|---|---|
+| Healthy staleness | p50 116-148 ms; p99 149-476, median about 185 |
+| Slow readers' catch-up | 506-1,113 ms, median about 750 |
+| Stalled subscribers' catch-up | Mostly under 650 ms. Up to 2.3 s in eight processes, whose host or relay was short of CPU time |
+| Edge relays | 2.7 of 4 cores; no full collection after the warm-up; 1.9 acknowledgements per ten datagrams; 0.02-0.5% of the datagrams lost, and over 0.9% on two relays |
+
+The tail now follows single machines. For the last 30 s one first-tier relay had iterations of up to 50 ms, and the books of all edge relays below it were about 100 ms old at p99, while its sibling's were 30.
+A child leaves a parent only once that is a second late. **The next change should be a `LeadMeter` for relays,** which needs a second, idle link that reports its parent's confirmed time.
+
+A model of a reader that takes 500 bytes every 100 ms, with the real `CreditWindow` and `ReadRatePacer`, reproduces the slow readers' tail. These are catch-up times in ms, without the books' age, as p99 / p99.9 / maximum:
+
+| Bytes per book | No loss | 0.3% loss |
+|---|---|---|
+| 38 | 198 / 267 / 311 | 199 / 279 / 318 |
+| 85 | 474 / 500 / 785 | 484 / 608 / 817 |
+| 105 | 524 / 620 / 894 | 551 / 710 / 1,065 |
+
+Longer pacing, a margin that grows more slowly or stops at 20%, a negative margin after a backlog, a smaller round, more pings and a longer average each left the p99.9 of the last row between 684 and 755. None was kept.
+A lost datagram costs such a reader a whole pass over its books, so the lever is their size.
+
 ## What stands in the way
 
 - **Slow readers' catch-up** is 410 to 500 ms on a quiet machine. Such a reader takes 500 bytes every 100 ms. It must read the datagram in flight and ten books of 75 to 95 bytes with their headers, which for some readers is four reads:
