@@ -30,6 +30,9 @@ public record CpuPlan(long spinNs, int dedicatedCpuCount, boolean hasMatcherThre
     /** For disk threads, the compiler, the kernel's networking and the host's other processes. */
     private static final int MIN_SHARED_CPU_COUNT = 2;
 
+    /** More partitions divide the same work among more publishers. The surge's take under three CPUs. */
+    private static final int MAX_PUBLISHER_CPU_COUNT = 4;
+
     /** Plans for the nodes of {@code host}. A cluster on loopback also has a client thread for each gateway. */
     public static CpuPlan forHost(List<NodeConfig> nodes, String host, int cpuCount) {
         List<NodeConfig> hostNodes = nodes.stream()
@@ -41,7 +44,12 @@ public record CpuPlan(long spinNs, int dedicatedCpuCount, boolean hasMatcherThre
         long clientCount = hostNodes.stream()
                 .filter(node -> node.kind() == NodeKind.GATEWAY && node.isOnLoopback())
                 .count();
-        long sharedCpuCount = Math.max(MIN_SHARED_CPU_COUNT, hostNodes.size() - loopCount);
+        long publisherCount = hostNodes.stream()
+                .filter(node -> node.kind() == NodeKind.PUBLISHER)
+                .count();
+        long sharedCpuCount = Math.max(
+                MIN_SHARED_CPU_COUNT,
+                hostNodes.size() - loopCount - Math.max(0, publisherCount - MAX_PUBLISHER_CPU_COUNT));
         boolean canDedicate = loopCount + clientCount + sharedCpuCount <= cpuCount;
         long spinUs = Long.getLong(SPIN_PROPERTY, canDedicate || 2 * loopCount <= cpuCount ? SPIN_US : 0);
         boolean pins = canDedicate && spinUs > 0 && Boolean.parseBoolean(System.getProperty(PIN_PROPERTY, "true"));

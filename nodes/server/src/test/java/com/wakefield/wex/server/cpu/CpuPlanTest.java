@@ -30,6 +30,15 @@ class CpuPlanTest {
         assertThat(createPlan(List.of(LOOPBACK), 11).hasMatcherThreads()).isFalse();
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, 8, 25", "4, 6, 24"})
+    void shouldStillPinWhenMorePartitionsAddPublishers(int partitionCount, int gatewayCount, int expectedCpuCount) {
+        List<NodeConfig> nodes = NodePlanner.planNodes(
+                new NodeCounts(partitionCount, gatewayCount, 2, List.of(2), 1), List.of(LOOPBACK), 7000);
+
+        assertThat(CpuPlan.forHost(nodes, LOOPBACK, 32).dedicatedCpuCount()).isEqualTo(expectedCpuCount);
+    }
+
     @Test
     void shouldNeitherSpinNorPinOnAHostWithoutFreeCpus() {
         assertThat(createPlan(List.of(LOOPBACK), 2)).isEqualTo(CpuPlan.SHARED);
