@@ -44,7 +44,7 @@ In other runs, omitting only the output log took *saved* from 2.56 to 2.06, 2.42
 | Change | MB/s saved | Its cost |
 |---|---|---|
 | ITCH at zstd level -1 instead of -1,000 | 44 of 85 | 0.3 cores for four publishers |
-| The zeros get at most 1/32 of a thread's time in a surge | Up to 85; not measured | A sync of sparse space writes metadata. A disk that takes under 145 µs for 64 KiB still gets all zeros |
+| The zeros get at most 1/32 of a thread's time in a surge | 73 of 85, in one trace | A sync of sparse space writes metadata. A disk that takes under 145 µs for 64 KiB still gets all zeros |
 | Histories in memory until the run ends | 105 | The generator's memory |
 
 Their gains in latency were not resolved singly: the run that switched them lost 6 to 8 cores to steal.
@@ -65,3 +65,25 @@ threads had cut the refusals from 14% to 0.14%.
 
 Three partitions with six gateways had a p50 of 3.9 and 0.02% busy replies on 29 cores, at a steal of 0.2; two had 3.1 and none on 24, without steal. Loops that sleep at once saved 1 to 2 cores, and added 0.1 to 1 ms.
 Without pinning, the steal rose to 4.8 cores, and a third of the orders were refused.
+
+A trial with three partitions and eight gateways refused 20%, for another reason: its six publishers were counted as six CPUs, so the plan no longer fitted, and nothing was pinned or warmed up. Publishers now count as four at most.
+
+## What stands in the way
+
+The default cluster after these changes, unchecked, with 379 MB/s written. Times are p50 / p99 in ms.
+
+| Run | Steal | Latency | Saved | Busy, % | Cores |
+|---|---|---|---|---|---|
+| The floor | 0.7 | 2.0 / 4.7 | | 0 | 22.5 |
+| The surge | 0.2 | 3.3 / 10 | 1.21 | 0.11 | 25 |
+| The surge, by `benchmarks/surge-costs` | 0.7 | 4.4 / 14 | | 0.28 | 24 |
+| The surge | 1.8 | 5.1 / 16 | 2.06 | 0.3 | 24 |
+| The floor, 3% withheld | 0.6 | 2.4 / 14 | | 0 | 23 |
+| The surge, 3% withheld | 0.2 | 4.6 / infinite | 1.74 | 1.2 | 25 |
+| The same, by `benchmarks/surge-costs` | 1.7 | 7.2 / infinite | | 3.1 | 24 |
+
+- **A sync still takes 0.68 ms, against the floor's 0.45 to 0.5.** In a trace, its write takes 0.15, the wait for another flush 0.11, its own flush 0.11, and waking the writer 0.17. The disk is 87% busy, with 207 MB/s of output logs.
+  Without them, *saved* fell from 2.06 to 1.67. Writing them in batches of 512 KiB, real-time writers, and one or three CPUs reserved for the writers gained nothing. Unlimited zeros raised *saved* from 2.06 to 2.82.
+- **Applying costs 600 to 690 ns per order in the running cluster,** against the floor's assumed 400. Backups are 75% busy, and primaries and gateways over 95%, so each iteration is long and a backlog drains slowly.
+- **A long peak is not flat.** In 50 s of peak, the p50 was 4.0 to 4.9 ms until the first snapshots began, after about 20 s. The next 12 s refused 12 and 31%, and the rest 0.1 to 1.2%, at 5.6 to 7.5 ms. Snapshots replay the journal, on 1.4 cores and from the same disk,
+  and the host may have begun to throttle it. Deferring them would lengthen a restart by a quarter of the peak's duration. A snapshot of a backup's live state would avoid the replay.
