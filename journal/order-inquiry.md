@@ -32,6 +32,10 @@ A range of 100 ms takes 0.9 to 2.2 s, and any search for the median member 0.8 t
 | Also formatted in parallel, compiled by C1 only | 4.2 million | 4.3-5.7 |
 | The same | 2.0 million | 2.97-3.01 |
 
+**The effect on a surge is not established.** One run each of `benchmarks/surge-inquiry 750000 15` on 16 CPUs of a contended host had
+6% busy replies without a command, 17% with `orders` repeated (and a stall of the generator for 1 s), and 12% with a whole-day
+`find-order` repeated. None had a finite p99. Repeat it on a quiet machine.
+
 **Wrong guess.** Parallel formatting alone gained nothing: under tiered compilation it took 35 CPU seconds.
 
 **What stands in the way.** A long-lived order of the largest member still needs that session's whole day, at 1.2 million
