@@ -279,6 +279,16 @@ class SlowMachineTest {
     }
 
     @Test
+    void shouldNotShareAGatewayForASmallGain() {
+        exchange.logIn(2, 1);
+        setLinkDelayNs(exchange.getGateway(0), MICROSECONDS.toNanos(2_500));
+
+        member.sendOrdersForMs(30_000);
+
+        assertThat(moves).isEmpty();
+    }
+
+    @Test
     void shouldStopHandingOverIfTheRoleMakesEachMachineSlow() {
         for (int checkCount = 0; checkCount < 4_000; checkCount++) {
             SimulatedProcess primary = exchange.getProcess(exchange.getPrimary(0));

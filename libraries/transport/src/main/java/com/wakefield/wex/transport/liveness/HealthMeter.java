@@ -54,6 +54,7 @@ public final class HealthMeter {
     private double variance;
     private long currentDelayNs;
     private long typicalDelayNs;
+    private long largeGainThresholdNs;
     private long moveThresholdNs;
     private long loadedDelayNs;
     private long loadedDelayExpiryNs = Long.MIN_VALUE;
@@ -123,6 +124,11 @@ public final class HealthMeter {
     /** Returns the delay below which another node is clearly healthier than this one. It can be negative. */
     public long getMoveThresholdNs() {
         return moveThresholdNs;
+    }
+
+    /** Like {@link #getMoveThresholdNs}, without small differences, for a node that the move would burden. */
+    public long getLargeGainThresholdNs() {
+        return largeGainThresholdNs;
     }
 
     public static boolean isClearlySlower(long lowerBoundNs, long otherUpperBoundNs) {
@@ -195,7 +201,6 @@ public final class HealthMeter {
             lastingRoundTripNs = Math.min(lastingRoundTripNs, roundTripNs);
             upperBoundNs = Math.max(upperBoundNs, roundTripNs);
         }
-        moveThresholdNs = computeThresholdNs(Math.max(minNs, lastingRoundTripNs));
         long latestMinNs = Long.MAX_VALUE;
         long latestSumNs = 0;
         for (int age = 1; age <= LATEST_SAMPLE_COUNT; age++) {
@@ -206,10 +211,10 @@ public final class HealthMeter {
         currentDelayNs = Math.max(recentMeanNs, Math.max(latestSumNs / LATEST_SAMPLE_COUNT, lastingRoundTripNs));
         typicalDelayNs = Math.max(latestMinNs, Math.min(meanNs, recentMeanNs));
         // Half as many samples prove as much if the difference is far larger.
-        moveThresholdNs = Math.max(moveThresholdNs, computeThresholdNs(latestMinNs) / 4);
-        if (sampleCount >= MEAN_DIVISOR) {
-            long lastingDelayNs = Math.min(meanNs - errorNs, recentMeanNs);
-            moveThresholdNs = Math.max(moveThresholdNs, computeLastingThresholdNs(lastingDelayNs));
-        }
+        long latestThresholdNs = computeThresholdNs(latestMinNs) / 4;
+        long lastingDelayNs = sampleCount < MEAN_DIVISOR ? 0 : Math.min(meanNs - errorNs, recentMeanNs);
+        largeGainThresholdNs = Math.max(
+                latestThresholdNs, computeThresholdNs(Math.max(Math.max(minNs, lastingRoundTripNs), lastingDelayNs)));
+        moveThresholdNs = Math.max(largeGainThresholdNs, computeLastingThresholdNs(lastingDelayNs));
     }
 }

@@ -176,7 +176,7 @@ public final class SessionBalancer {
         GatewayLoad load = new GatewayLoad(requestsPerSecond, gateway.getLoginCount());
         BalancerPeer target = null;
         for (BalancerPeer peer : peers) {
-            if (peer.getMachineDelayNs() < healthMeter.getMoveThresholdNs()
+            if (peer.getMachineDelayNs() < getMoveThresholdNs(peer)
                     && peer.getLoad().hasRoomFor(load)
                     && (target == null || PREFERENCE.compare(peer, target) < 0)) {
                 target = peer;
@@ -186,6 +186,10 @@ public final class SessionBalancer {
             transferSessions(
                     target, gateway.findMovableSessions(), healthMeter.describeMove(target.getMachineDelayNs()));
         }
+    }
+
+    private long getMoveThresholdNs(BalancerPeer target) {
+        return target.getLoad().isIdle() ? healthMeter.getMoveThresholdNs() : healthMeter.getLargeGainThresholdNs();
     }
 
     private void returnSessions(BalancerPeer owner, boolean isOverloaded) {
@@ -203,7 +207,7 @@ public final class SessionBalancer {
             return;
         }
         boolean isReturn = move.reason() == Move.Reason.RETURN;
-        target.requestTransfer(sessions, healthMeter.getMoveThresholdNs(), requestsPerSecond, isReturn, () -> {
+        target.requestTransfer(sessions, getMoveThresholdNs(target), requestsPerSecond, isReturn, () -> {
             // A gateway with sessions of its own returns these, and must see this one's recovery.
             if (!isReturn && target.getLoad().isIdle()) {
                 healthMeter.onWorkMoved();
