@@ -17,7 +17,11 @@
 | A gateway: with `hugetlb=1`; with both | 192; 44 MB | 19; 8 |
 
 The small pages were in the arenas of other threads, mostly the compilers'. With one arena, threads share a lock, but the order path does not call `malloc`.
-A child process that shuts the sockets down would save the rest. It was not built: it costs a process per node, and does nothing for a machine that fails.
+At the peak, 18 ms remained.
+
+The memory is freed by its last user, so `AsyncTeardown` adds one: a child that shares the address space and only sleeps, as in QEMU. The peers now log the close 1 to 4 ms after the SIGKILL, whatever the memory.
+The child needs no code of its own: it runs the C library's `pause`, and a pipe with `O_ASYNC` kills it when the node's files close. A child that shuts the sockets down would have needed a JVM and every descriptor.
+A private file table for the event loop's thread would have hidden its files from the workers. None of this helps when a machine fails, which is the frozen case.
 
 ## Round trips
 
@@ -31,7 +35,8 @@ A child process that shuts the sockets down would save the rest. It was not buil
 forget a stall within ten samples, which is too soon for a host that stalls every second. One addition: a timer that itself runs late extends the timeout once, since on a shared host the peer was probably paused too.
 Counting silence on the running clock was rejected, because a late wake-up discounts the whole sleep before it.
 
-The feeds' detectors, the connections' idle timeouts and those that compare journal positions are still separate.
+Gateways and journal followers now share one `LagDetector` for journal positions. Still separate are the connections' idle timeouts, `PortWatchdog`, which runs in another process, the 2 ms timeout of a report source,
+a follower's timeouts for silence and progress, and the feeds' four (`FeedConnector`, `ChildLink`, `Freshness`, `FresherSiblingMonitor`). The feeds' timeouts are fixed by the promise of a second, so a timeout that grows with noise would break it.
 
 ## The standby connection
 
@@ -46,7 +51,26 @@ A simulated loss does the same. The library now opens one more connection to the
 **Cold code did matter in the client.** A session's first resend linked a record's `hashCode`, for 70 ms on a busy host. That method is now written out, and the load generator's warm-up reconnects its sessions.
 With both, the longest cancel after a killed gateway was 88 ms instead of 146, in one run each. They were not measured apart, and the frozen case got worse on a contended host.
 
-## Measured
+## Cold code after a gateway's failure
+
+A sampling profile of each process, cut to the 50 ms after the kill at half the surge, showed no wait for a timer or a round trip. It showed the interpreter:
+
+| Finding | Change |
+|---|---|
+| A login took about 0.2 ms in the gateway, and its replay ran cold in the replicas. The warm-up had a few dozen logins | It now restarts clients for a second |
+| The client wrote each stream's history as text and parsed it again, and indexed every unanswered replace | Neither is done, unless a partial cancel needs the index |
+| The first reset connection, and the first `OrderCredit`, each discarded the compiled code that reads frames. It then ran in the interpreter for up to 50 ms | `ConstantPoolResolver`, and resets in the generator's warm-up. The next profile had no discarded method |
+
+**Wrong guesses** about that last one were that the classes were not loaded, and that Java 17 checks protection domains between JAR files. A test of 20 lines showed that neither preloading nor `-Djava.security.manager=disallow` prevents the trap.
+The compiler wants the reference in the caller's constant pool to be resolved. The changes were not timed apart: the host's noise was larger than each.
+
+## Storing the next epoch in advance
+
+The epoch's sync was at most 2 ms in a profiled election, and elections took 2 to 10 ms. It was not moved ahead. A restarted replica cannot tell whether it has used its stored epoch, so it must either start above the primary's, which deposes that
+at every restart, or keep two epochs. Then two recovering replicas must adopt the higher, which turns a backup's restart during another's recovery into a cold election, or pass on a floor for all later votes. Neither is worth one of a failover's three syncs.
+The thread that writes the epoch got the order path's short time slice instead.
+
+## Measured before the teardown process
 
 `benchmarks/failover FAULT 1500000 9` on 32 cores, unchecked, every run. The second series has the two changes to the client. A star marks a contended host. The runs refused 4 to 27% of the requests, also before their faults.
 
@@ -61,7 +85,7 @@ With both, the longest cancel after a killed gateway was 88 ms instead of 146, i
 | `freeze-gateway`: longest cancel | 2,435 at 10,000/s | 147 | 171\* |
 
 The goals of 20 ms for a killed primary, 10 ms for a killed backup and 40 ms for a killed gateway are not met, and 150 ms for a frozen one only once.
-The gap of 34 ms was 18 until the sockets closed, 10 for the election and 5 until a gateway had the new primary. The election's one slow step is the sync of the epoch; storing the next epoch in advance is the next thing to try.
+The gap of 34 ms was 18 until the sockets closed, 10 for the election and 5 until a gateway had the new primary. 
 After a gateway's failure, the busiest session had 13,000 and 23,000 requests to resend, and their answers took 60 ms.
 
 In simulated time at 200,000 messages/s, a session's cancels are answered 2 ms after its gateway's socket has closed, a partition resumes 3.5 ms after its primary's has, and a silent backup leaves a gap of 3.3 ms.

@@ -28,6 +28,23 @@ Pauses keep eight samples. They cause few refusals, but half of the orders of th
 
 **Wrong guess.** Moving the primary was not the end. Gateways returned to the reports of their preferred backup every 100 ms, because the slow machine is current between its pauses. A replica now states its delay in each probe reply.
 
+## Small, lasting differences
+
+On small machines, no primary had handed over in the first series. With a round trip of 3 ms, twice the other's delay plus 3 ms is 9 to 11 ms, which a machine that loses a quarter of its time does not reach.
+The C skeleton had moved for a fifth.
+
+| Change | Its own effect |
+|---|---|
+| Compare the means of 6 s, each moved by three standard errors towards the other, for a gain of a fifth plus 1 ms | In simulated time, one machine pauses for 25% of its time and all others for 3%. The share of orders that are refused or 3 ms late falls from 20-34% to 6-9%, after one move. Ten minutes at 0, 3, 10 or 30% on all machines cause none |
+| A sample has the median of its round trips, not the lowest | Each end subtracts its longest possible wait, so the lowest was 0 whenever either had paused: a backup stated 0.5 ms on a path of 3 ms |
+| A node that has given work away states the delay that it had with it, for four minutes | If the role makes any machine slow, it moves twice and then stays. On small machines, an idle gateway that had been slow under load took 79 sessions, and became the worst |
+| Four samples suffice for an eightfold difference | A primary that is stopped for 15 ms of every 30 hands over within 0.35 s in simulated time, instead of 0.46 to 0.48 s in real runs |
+| Gateways return to a backup's reports only if its typical delay is within that fifth | After the handover, 9% of the orders are late instead of 13%. **Failed** with the upper bound instead: one pause then kept all gateways on the other backup |
+
+**Failed.** The small gain first applied to busy gateways too. On small machines, 77 sessions moved at 5.7 against 3.2 ms as a surge began, and went back 4 s later. It now applies only to idle ones.
+
+Four later runs on small machines each had one to four moves for a slow machine.
+
 ## Gateways
 
 The sessions go to one gateway, named in `MoveSession`. The receiver checks the request against its own current figures, and takes no other for 1.5 s, so two slow gateways cannot fill one spare.
