@@ -1,6 +1,6 @@
 # Bug 21: One flooding session gives other members BUSY
 
-Status: open for FIX.
+Status: fixed.
 
 **Found by.** A limit that was documented after a failing run; an independent tester reproduced it.
 
@@ -29,9 +29,12 @@ Pausing such a FIX connection after each read was built, but not kept. On three 
 a pause, 13 to 37% with 1 ms, and 16 to 26% with 3 ms, against 3 to 22% between floods. But 1 ms limits the connection to about 20,000 messages/s.
 A session that always sends more would never catch up after a stall, and its cancels would wait without bound.
 
+**Fix in a FIX shard.** A connection is read for one time slice of work per iteration, converted to bytes at the loop's measured time per byte. One with a backlog is also not read
+while 512 of its messages are unsaved. [The journal](../fix-overload.md) has the measurements.
+
 **Test.** `SaturatedGatewayTest.shouldAcceptAnotherMembersOrdersDuringAFloodOnASlowCpu`,
 `shouldAcceptAnotherMembersOrdersWhileASlowCpuForwardsHeldCancels` and `shouldAnswerHeldCancelsInOrderAndInBoundedTime` pass.
-In a FIX shard, `FloodTest.shouldAcceptTheOrdersOfAnotherSessionOnASlowCpu` is an expected failure: at 300 µs per message, one read of the flood takes about 5 ms.
+So do `FloodTest.shouldAcceptTheOrdersOfAnotherSessionOnASlowCpu`, in which one read of a FIX flood used to take about 5 ms, and `shouldReadABacklogOnlyAsFastAsItIsSaved`.
 
 **Cost.** Those 3,000 cancels take 143 instead of 53 ms, and 16 instead of 6 ms at the usual speed. More system calls for a large sender. On four cores, the gateway read a flood of 2.3, 2.7 and 2.6 million orders/s, against 2.2, 3.1 and 3.0 before.
 The other members' share of `BUSY` did not improve there: 6, 4 and 4% against 4, 4 and 2%, where runs without a flood had 1 to 7%.

@@ -24,7 +24,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [18](018-reconnections-under-loss.md) | fixed | Packet loss makes subscribers reconnect, which adds to the loss |
 | [19](019-all-publishers-restart.md) | open | When all publishers of a partition restart, books are stale for seconds |
 | [20](020-rounds-by-account.md) | fixed | One account with many intervals delays a relay's other subscribers |
-| [21](021-flood-makes-others-busy.md) | open for FIX | One flooding session gives other members BUSY |
+| [21](021-flood-makes-others-busy.md) | fixed | One flooding session gives other members BUSY |
 | [22](022-lenient-checks.md) | fixed | Checks are weaker than the promises |
 | [23](023-day-begins-twice.md) | fixed | An overlapping `next-day` begins the day again |
 | [24](024-old-day-returns.md) | fixed | A change that overlaps `next-day` puts the old day back |

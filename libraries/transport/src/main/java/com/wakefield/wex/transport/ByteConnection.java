@@ -1,9 +1,13 @@
 package com.wakefield.wex.transport;
 
+import com.wakefield.wex.transport.tcp.ConnectionOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
-/** A buffered socket for the standard protocols, which have their own framing and cannot use {@code Connection}. */
+/**
+ * A buffered socket for the standard protocols, which have their own framing and cannot use {@link Connection}. Like
+ * that, it writes appended bytes at the end of the event loop's iteration, or shortly after it under load.
+ */
 public final class ByteConnection {
     /** The most input that a handler can leave unconsumed, by default. */
     public static final int INPUT_CAPACITY = 1024;
@@ -11,18 +15,21 @@ public final class ByteConnection {
     private final Socket socket;
     private final Handler handler;
     private final ByteBuffer input;
-    private final OutputBuffer output = new OutputBuffer();
+    private final ConnectionOutput output;
+    private final OutputBuffer outputBuffer;
     private boolean readEnabled = true;
-    private int maxReadLength = Integer.MAX_VALUE;
     private boolean readFull;
-    private boolean writeBlocked;
-    private long writtenBytes;
     private boolean closed;
 
     /** Receives the events of a connection. */
     public interface Handler {
         /** Consumes a prefix of {@code input}. The rest is passed again, followed by newer bytes. */
         void onInput(ByteBuffer input);
+
+        /** Returns the most bytes to take in the read that follows. */
+        default int getMaxReadLength() {
+            return Integer.MAX_VALUE;
+        }
 
         /** Called before the socket closes, if a read finds that the peer has closed or reset the connection. */
         default void onEndOfInput() {}
@@ -31,22 +38,25 @@ public final class ByteConnection {
         void onClose();
     }
 
-    public ByteConnection(Socket socket, Handler handler) {
-        this(socket, handler, INPUT_CAPACITY);
+    public ByteConnection(EventLoop loop, Socket socket, Handler handler) {
+        this(loop, socket, handler, INPUT_CAPACITY);
     }
 
-    public ByteConnection(Socket socket, Handler handler, int inputCapacity) {
+    public ByteConnection(EventLoop loop, Socket socket, Handler handler, int inputCapacity) {
+        SocketHandler socketHandler = new SocketHandler();
         this.input = ByteBuffer.allocate(inputCapacity);
         this.socket = socket;
         this.handler = handler;
-        socket.setHandler(new SocketHandler());
+        this.output = new ConnectionOutput(socket, loop.getFlushScheduler(), loop::getCompressor, socketHandler);
+        this.outputBuffer = output.getBuffer();
+        socket.setHandler(socketHandler);
     }
 
     /** Appends the remaining {@code bytes} to the pending output, unless the connection has closed. */
     public void appendBytes(ByteBuffer bytes) {
         if (!closed && bytes.hasRemaining()) {
             int offset = output.claim(bytes.remaining());
-            output.getBuffer().putBytes(offset, bytes, bytes.remaining());
+            outputBuffer.getBuffer().putBytes(offset, bytes, bytes.remaining());
         }
     }
 
@@ -55,43 +65,36 @@ public final class ByteConnection {
      * can share one large buffer.
      */
     public void sendBytes(OutputBuffer bytes) {
-        if (!closed && output.getPendingBytes() == 0 && bytes.getPendingBytes() > 0) {
-            try {
-                writeOutput(bytes);
-            } catch (IOException e) {
-                close();
-            }
+        if (!closed && getPendingBytes() == 0 && bytes.getPendingBytes() > 0) {
+            output.writeToSocket(bytes);
         }
         if (!closed && bytes.getPendingBytes() > 0) {
             int offset = output.claim(bytes.getPendingBytes());
-            output.getBuffer().putBytes(offset, bytes.getBuffer(), bytes.getStartOffset(), bytes.getPendingBytes());
+            outputBuffer.getBuffer().putBytes(offset, bytes.getBuffer(), bytes.getStartOffset(), bytes.getPendingBytes());
             flush();
         }
         bytes.clear();
     }
 
+    /** Returns the number of bytes appended and not yet accepted by the socket. */
     public int getPendingBytes() {
-        return output.getPendingBytes();
+        return outputBuffer.getPendingBytes();
     }
 
     /** Returns whether the peer's host has acknowledged all output. The connection must be open. */
     public boolean isOutputAcknowledged() {
-        return output.getPendingBytes() == 0 && socket.readUnacknowledgedBytes() == 0;
+        return getPendingBytes() == 0 && socket.readUnacknowledgedBytes() == 0;
     }
 
     /**
      * Returns the offset in the TCP stream up to which the peer's host has acknowledged. The connection must be open.
      */
     public long readAcknowledgedOffset() {
-        return writtenBytes - socket.readUnacknowledgedBytes();
+        return output.getWrittenBytes() - socket.readUnacknowledgedBytes();
     }
 
     public boolean isClosed() {
         return closed;
-    }
-
-    public void setMaxReadLength(int length) {
-        maxReadLength = length;
     }
 
     /** Returns whether the latest read took all that it could, and so may have left input in the socket. */
@@ -107,25 +110,13 @@ public final class ByteConnection {
     public void setReadEnabled(boolean enabled) {
         if (readEnabled != enabled && !closed) {
             readEnabled = enabled;
-            socket.setInterest(readEnabled, writeBlocked);
+            updateSocketInterest();
         }
     }
 
-    /** Writes as much pending output as the socket accepts, and the rest when it becomes writable. */
+    /** Writes now as much pending output as the socket accepts, and the rest when it becomes writable. */
     public void flush() {
-        if (closed || output.getPendingBytes() == 0) {
-            return;
-        }
-        try {
-            writeOutput(output);
-        } catch (IOException e) {
-            close();
-            return;
-        }
-        if (writeBlocked != (output.getPendingBytes() > 0)) {
-            writeBlocked = !writeBlocked;
-            socket.setInterest(readEnabled, writeBlocked);
-        }
+        output.writePendingBytes();
     }
 
     /** Closes the socket and discards pending output. */
@@ -133,22 +124,23 @@ public final class ByteConnection {
         if (!closed) {
             closed = true;
             socket.close();
-            output.release();
+            output.close();
+            outputBuffer.release();
             handler.onClose();
         }
     }
 
-    private void writeOutput(OutputBuffer bytes) throws IOException {
-        int pendingBytes = bytes.getPendingBytes();
-        bytes.writeTo(socket);
-        writtenBytes += pendingBytes - bytes.getPendingBytes();
+    private void updateSocketInterest() {
+        if (!closed) {
+            socket.setInterest(readEnabled, output.isBlocked());
+        }
     }
 
-    private final class SocketHandler implements Socket.Handler {
+    private final class SocketHandler implements Socket.Handler, ConnectionOutput.Owner {
         @Override
         public void onReadable() {
             try {
-                input.limit(input.position() + Math.min(input.remaining(), maxReadLength));
+                input.limit(input.position() + Math.min(input.remaining(), handler.getMaxReadLength()));
                 if (socket.read(input) < 0) {
                     handler.onEndOfInput();
                     close();
@@ -166,6 +158,16 @@ public final class ByteConnection {
         @Override
         public void onWritable() {
             flush();
+        }
+
+        @Override
+        public void onBlockedChanged() {
+            updateSocketInterest();
+        }
+
+        @Override
+        public void onWriteFailure() {
+            close();
         }
     }
 }

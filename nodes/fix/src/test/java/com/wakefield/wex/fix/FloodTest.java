@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.replication.log.LogSizes;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.RecordedMetrics;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.EventLoop;
@@ -12,6 +11,7 @@ import com.wakefield.wex.transport.Node;
 import com.wakefield.wex.transport.Timer;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -44,9 +44,34 @@ class FloodTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 21, message = "accepted orders")
     void shouldAcceptTheOrdersOfAnotherSessionOnASlowCpu() {
         checkAcceptedOrders(SLOW_MESSAGE_COST_NS, 60);
+    }
+
+    @Test
+    void shouldReadABacklogOnlyAsFastAsItIsSaved() {
+        int orderCount = 3_000;
+        TestInitiator flooder = exchange.logOn("fix-1");
+        flooder.enterOrder("11=resting");
+        Node primaryNode = exchange.getNode(exchange.getFixPrimary());
+        SimulatedProcess primary = exchange.getProcess(exchange.getFixPrimary());
+        exchange.getFixBackupProcesses().forEach(SimulatedProcess::pause);
+        primary.pause();
+        IntStream.range(0, orderCount).forEach(index -> flooder.sendOrder("11=" + index));
+        flooder.send("35=F|11=cancel|41=resting");
+        exchange.runForMs(50);
+
+        primary.resume();
+        exchange.runForMs(50);
+
+        assertThat(getReceivedCount(primaryNode)).isBetween(512L, 700L);
+        exchange.getFixBackupProcesses().forEach(SimulatedProcess::resume);
+        IntStream.range(0, orderCount).forEach(index -> flooder.expectMessage("150=8|5002=100|11=" + index));
+        flooder.expectMessage("150=4|11=cancel");
+    }
+
+    private static long getReceivedCount(Node node) {
+        return RecordedMetrics.collectFrom(node).get("fix_received_messages").longValue();
     }
 
     private void checkAcceptedOrders(long messageCostNs, int floodOrdersPerMs) {
@@ -83,9 +108,7 @@ class FloodTest {
         Timer resumeTimer = otherLoop.createTimer(primary::resume);
         AtomicLong chargedCount = new AtomicLong();
         primary.setIterationListener(() -> {
-            long receivedCount = RecordedMetrics.collectFrom(node)
-                    .get("fix_received_messages")
-                    .longValue();
+            long receivedCount = getReceivedCount(node);
             long newCount = receivedCount - chargedCount.getAndSet(receivedCount);
             if (newCount > 0) {
                 primary.pause();

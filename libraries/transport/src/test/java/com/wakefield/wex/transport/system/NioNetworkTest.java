@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.wakefield.wex.transport.ByteConnection;
 import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.FatalException;
 import com.wakefield.wex.transport.Socket;
 import java.net.InetAddress;
@@ -30,6 +31,10 @@ class NioNetworkTest {
     private final Semaphore lookupPermits = new Semaphore(0);
 
     private final NioNetwork network = new NioNetwork(new HostResolver(this::findAddress));
+
+    /** Never runs: the tests poll {@link #network} themselves, and the peers flush their own output. */
+    private final EventLoop loop = new EventLoop(new SystemPlatform());
+
     private final List<Peer> serverPeers = new ArrayList<>();
     private final Endpoint server = network.listen(
                     new Endpoint("127.0.0.1", 0), socket -> serverPeers.add(new Peer(socket, true)))
@@ -38,6 +43,7 @@ class NioNetworkTest {
     @AfterEach
     void closeNetwork() {
         lookupPermits.release(10);
+        loop.close();
         network.close();
     }
 
@@ -194,7 +200,7 @@ class NioNetworkTest {
         }
     }
 
-    private static final class Peer implements ByteConnection.Handler {
+    private final class Peer implements ByteConnection.Handler {
         private final Socket socket;
         private final ByteConnection connection;
         private final boolean isServer;
@@ -203,7 +209,7 @@ class NioNetworkTest {
 
         Peer(Socket socket, boolean isServer) {
             this.socket = socket;
-            this.connection = new ByteConnection(socket, this);
+            this.connection = new ByteConnection(loop, socket, this);
             this.isServer = isServer;
         }
 

@@ -101,6 +101,12 @@ final class ActiveSession {
         return nextInboundSeqNum;
     }
 
+    /** Returns the number of inbound MsgSeqNums whose inputs are not applied yet. */
+    long countUnsavedMessages() {
+        SessionState state = server.getReplica().getStateMachine().findSession(account.session());
+        return nextInboundSeqNum - (state == null ? 1 : state.getNextInboundSeqNum());
+    }
+
     /** The number becomes durable with the next input of the session. */
     void setNextInboundSeqNum(long seqNum) {
         nextInboundSeqNum = seqNum;

@@ -39,6 +39,7 @@ final class FixConnection implements ByteConnection.Handler, MessageReader.Liste
     FixConnection(SessionServer server, Socket socket, ArrivalEstimator arrivalEstimator, @Nullable FixTls tls) {
         this.server = server;
         this.transport = new FixTransport(server.getLoop(), socket, arrivalEstimator, tls, this);
+        transport.setQuota(server.getReadQuota());
         this.logonTimer =
                 server.getLoop().createTimer(() -> disconnect("no Logon within " + LOGON_TIMEOUT_SECONDS + " s"));
         logonTimer.schedule(SECONDS.toNanos(LOGON_TIMEOUT_SECONDS));

@@ -13,11 +13,6 @@ final class FixTransport implements ByteConnection.Handler {
     /** Also the most that one member can have read in one iteration of the event loop. */
     static final int INPUT_CAPACITY = 16 * 1024;
 
-    /**
-     * Input that has already expired is read in small parts, so that the orders of other connections do not expire too.
-     */
-    private static final int BACKLOG_READ_LENGTH = 2 * 1024;
-
     private final EventLoop loop;
     private final ByteConnection.Handler handler;
     private final Socket socket;
@@ -25,6 +20,7 @@ final class FixTransport implements ByteConnection.Handler {
     private final @Nullable TlsLayer tlsLayer;
     private final ArrivalEstimator arrivalEstimator;
     private @Nullable ProxyLink proxyLink;
+    private @Nullable ReadQuota quota;
     private boolean hasReceivedInput;
     private boolean readEnabled = true;
 
@@ -39,7 +35,7 @@ final class FixTransport implements ByteConnection.Handler {
         this.handler = handler;
         this.socket = socket;
         this.arrivalEstimator = arrivalEstimator;
-        this.connection = new ByteConnection(socket, this, INPUT_CAPACITY);
+        this.connection = new ByteConnection(loop, socket, this, INPUT_CAPACITY);
         this.tlsLayer =
                 tls == null ? null : new TlsLayer(loop, tls, connection, this::appendOutput, handler, INPUT_CAPACITY);
     }
@@ -59,18 +55,30 @@ final class FixTransport implements ByteConnection.Handler {
         }
     }
 
-    void flush() {
-        if (isClosed()) {
-            return;
-        }
+    /** Ends a batch of messages, which the event loop then writes when its flush policy allows. */
+    void finishBatch() {
         if (tlsLayer != null) {
             tlsLayer.encryptOutput();
         }
+    }
+
+    /** Writes the appended messages now. */
+    void flush() {
+        finishBatch();
         connection.flush();
         loop.refreshTime();
     }
 
-    /** Returns the number of flushed bytes that the socket has not accepted yet. */
+    void setQuota(ReadQuota quota) {
+        this.quota = quota;
+    }
+
+    /** Returns whether the socket holds input that has waited for longer than the queue limit. */
+    boolean hasBacklog() {
+        return connection.wasReadFull() && loop.getNowNs() - getSocketArrivalNs() > OrderLimits.MAX_QUEUED_NS;
+    }
+
+    /** Returns the number of bytes of finished batches that the socket has not accepted yet. */
     int getPendingBytes() {
         return connection.getPendingBytes();
     }
@@ -115,13 +123,18 @@ final class FixTransport implements ByteConnection.Handler {
     }
 
     @Override
+    public int getMaxReadLength() {
+        return quota == null ? INPUT_CAPACITY : quota.getMaxReadLength(hasBacklog());
+    }
+
+    @Override
     public void onInput(ByteBuffer input) {
         loop.refreshTime();
         arrivalEstimator.onRead(input.limit(), connection.wasReadFull());
         arrivalEstimator.onReadEnd(socket);
-        boolean hasBacklog =
-                connection.wasReadFull() && loop.getNowNs() - getSocketArrivalNs() > OrderLimits.MAX_QUEUED_NS;
-        connection.setMaxReadLength(hasBacklog ? BACKLOG_READ_LENGTH : INPUT_CAPACITY);
+        if (quota != null) {
+            quota.onRead(input.limit());
+        }
         if (!hasReceivedInput && input.hasRemaining()) {
             hasReceivedInput = true;
             if (ProxyLink.isFrameStart(input.get(0))) {

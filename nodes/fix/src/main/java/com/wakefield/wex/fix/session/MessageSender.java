@@ -137,6 +137,10 @@ final class MessageSender {
         if (loop.getNowNs() >= logonDeadlineNs || session.getLink().isReady()) {
             logonDeadlineNs = 0;
             appendMessages(reader);
+            transport.finishBatch();
+            loop.refreshTime();
+        }
+        if (closePosition != Long.MAX_VALUE) {
             transport.flush();
         }
         if (hasUnsentMessages(reader) || (closePosition != Long.MAX_VALUE && transport.getPendingBytes() > 0)) {

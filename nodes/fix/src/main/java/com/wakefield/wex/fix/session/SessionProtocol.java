@@ -23,7 +23,13 @@ import org.slf4j.LoggerFactory;
 final class SessionProtocol {
     private static final Logger LOG = LoggerFactory.getLogger(SessionProtocol.class);
 
-    private static final long READ_PAUSE_NS = MILLISECONDS.toNanos(10);
+    private static final long READ_PAUSE_NS = MILLISECONDS.toNanos(1);
+
+    /**
+     * A session with a backlog is not read while this many of its messages are unsaved. One sync saves them all at once,
+     * and other sessions' orders wait while they are applied.
+     */
+    private static final int MAX_UNSAVED_BACKLOG_COUNT = 512;
 
     private static final long MAX_UNREAD_SECONDS = 15;
 
@@ -386,7 +392,8 @@ final class SessionProtocol {
      * as a partition is down, and the member may have failed meanwhile, so its timeouts run on.
      */
     private void updateReading() {
-        boolean isJournalFull = server.getInputs().isJournalFull(loop.getNowNs());
+        boolean isJournalFull = server.getInputs().isJournalFull(loop.getNowNs())
+                || (transport.hasBacklog() && session.countUnsavedMessages() >= MAX_UNSAVED_BACKLOG_COUNT);
         if (isJournalFull) {
             restartTimeouts();
         }

@@ -52,6 +52,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     private final ShardLimits limits;
 
     private final AdmissionControl admission;
+    private final ReadQuota readQuota;
     private final FixCounters counters;
     private final BlockLoader blockLoader;
     private final ListStepScheduler listSteps;
@@ -86,6 +87,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
         this.inputs = new InputWriter(replica);
         this.limits = new ShardLimits(state, maxStateBytes);
         this.admission = new AdmissionControl(loop, replica, orderLimits);
+        this.readQuota = new ReadQuota(loop);
         this.requestParser =
                 new RequestParser(day.tradingDay(), symbol -> getDirectory().isListed(symbol));
         this.directory = directory;
@@ -294,6 +296,10 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
 
     AdmissionControl getAdmission() {
         return admission;
+    }
+
+    ReadQuota getReadQuota() {
+        return readQuota;
     }
 
     FixDirectory getDirectory() {

@@ -23,10 +23,6 @@ public final class SocketProxy {
     private final FixTransport primary;
     private final ProxyLink link;
     private final Timer readTimer;
-
-    /** One read can have many frames, which share one write to the member. */
-    private final Timer flushTimer;
-
     private boolean closed;
 
     /** The caller has reserved a descriptor for the connection to {@code primaryEndpoint}. */
@@ -41,7 +37,6 @@ public final class SocketProxy {
                 new PrimaryHandler());
         this.link = primary.openProxyLink();
         this.readTimer = loop.createTimer(this::updateReading);
-        this.flushTimer = loop.createTimer(this::flushMember);
         link.startProbes();
     }
 
@@ -65,11 +60,6 @@ public final class SocketProxy {
         member.flush();
         member.close();
         primary.close();
-    }
-
-    private void flushMember() {
-        member.flush();
-        updateReading();
     }
 
     private void updateReading() {
@@ -100,9 +90,7 @@ public final class SocketProxy {
         @Override
         public void onInput(ByteBuffer input) {
             member.append(input);
-            if (!flushTimer.isScheduled()) {
-                flushTimer.schedule(0);
-            }
+            updateReading();
         }
 
         @Override

@@ -64,7 +64,7 @@ final class SoupConnection implements ByteConnection.Handler {
 
         this.server = server;
         this.credentialLease = loop.getCredentialLease();
-        this.connection = new ByteConnection(socket, this);
+        this.connection = new ByteConnection(loop, socket, this);
         this.checkTimer = loop.createTimer(this::checkTimeouts);
         this.sequenceTimer = loop.createTimer(this::rejectSequence);
         checkTimer.scheduleRepeating(CHECK_INTERVAL_NS);

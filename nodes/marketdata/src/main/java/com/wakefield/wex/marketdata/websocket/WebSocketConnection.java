@@ -95,7 +95,7 @@ final class WebSocketConnection implements ByteConnection.Handler {
             EventLoop loop, Socket socket, @Nullable TlsServer tls, OutputBuffer sharedOutput, Listener listener) {
         this.loop = loop;
         this.listener = listener;
-        this.connection = new ByteConnection(socket, this);
+        this.connection = new ByteConnection(loop, socket, this);
         this.sharedOutput = sharedOutput;
         this.usesTls = tls != null;
         this.flushTimer = loop.createTimer(this::flushOutput);

@@ -68,7 +68,7 @@ final class FixWarmUpClients implements WarmUpClients {
             this.account = account;
             Socket socket =
                     loop.getNetwork().connect(config.getFixEndpoints(account).get(0));
-            connection = new ByteConnection(socket, this, 64 * 1024);
+            connection = new ByteConnection(loop, socket, this, 64 * 1024);
             startMessage(FIX44MsgTypes.Logon);
             writer.addInteger(FIX44Tags.EncryptMethod, 0);
             writer.addInteger(FIX44Tags.HeartBtInt, HEARTBEAT_INTERVAL_SECONDS);

@@ -82,7 +82,7 @@ final class FixConnector implements ByteConnection.Handler {
 
     private ByteConnection openConnection() {
         lastInputNs = loop.getNowNs();
-        return new ByteConnection(loop.getNetwork().connect(endpoints.get(endpointIndex)), this, INPUT_CAPACITY);
+        return new ByteConnection(loop, loop.getNetwork().connect(endpoints.get(endpointIndex)), this, INPUT_CAPACITY);
     }
 
     private int flushOutput(long nowNs) {
