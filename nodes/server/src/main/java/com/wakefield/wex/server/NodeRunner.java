@@ -97,7 +97,7 @@ final class NodeRunner {
         // A passive site claims no CPU, and stays off those that an active one on the same machine would claim.
         this.cpuPlan =
                 siteRole == SiteFile.Role.ACTIVE ? hostPlan : new CpuPlan(0, hostPlan.dedicatedCpuCount(), false);
-        this.spinNs = CpuPlan.needsOwnCpu(nodeConfig, startConfig.nodes()) ? cpuPlan.spinNs() : 0;
+        this.spinNs = nodeConfig.kind().isOnOrderPath() ? cpuPlan.spinNs() : 0;
     }
 
     /** Returns nothing if {@code version} has removed {@code node}, or replaced it with one on another host. */

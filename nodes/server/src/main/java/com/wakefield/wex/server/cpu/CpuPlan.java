@@ -35,12 +35,14 @@ public record CpuPlan(long spinNs, int dedicatedCpuCount, boolean hasMatcherThre
 
     /** Plans for the nodes of {@code host}. A cluster on loopback also has a client thread for each gateway. */
     public static CpuPlan forHost(List<NodeConfig> nodes, String host, int cpuCount) {
+        // Every cluster has one FIX shard, which may be idle and must not cost the other nodes their CPUs.
+        boolean isSizedForFix = NodeCounts.of(nodes).fixShards() > 1;
         List<NodeConfig> hostNodes = nodes.stream()
                 .filter(node -> node.host().equals(host))
-                .filter(node -> node.kind() != NodeKind.FIX_GATEWAY || needsOwnCpu(node, nodes))
+                .filter(node -> node.kind() != NodeKind.FIX_GATEWAY || isSizedForFix)
                 .toList();
         long loopCount =
-                hostNodes.stream().filter(node -> needsOwnCpu(node, nodes)).count();
+                hostNodes.stream().filter(node -> node.kind().isOnOrderPath()).count();
         long clientCount = hostNodes.stream()
                 .filter(node -> node.kind() == NodeKind.GATEWAY && node.isOnLoopback())
                 .count();
@@ -68,14 +70,5 @@ public record CpuPlan(long spinNs, int dedicatedCpuCount, boolean hasMatcherThre
     public static boolean isOversubscribed(List<NodeConfig> nodes, String host, int cpuCount) {
         return nodes.stream().filter(node -> node.host().equals(host)).count() > cpuCount
                 && forHost(nodes, host, cpuCount).spinNs() == 0;
-    }
-
-    /**
-     * Returns whether {@code node} polls and is pinned where the plan allows it. Every cluster has one FIX shard, which
-     * may be idle and must not cost the other nodes their CPUs. Only a cluster with more is sized for FIX.
-     */
-    public static boolean needsOwnCpu(NodeConfig node, List<NodeConfig> nodes) {
-        return node.kind().isOnOrderPath()
-                || (node.kind() == NodeKind.FIX_GATEWAY && NodeCounts.of(nodes).fixShards() > 1);
     }
 }

@@ -53,8 +53,8 @@ class CpuPlanTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 8, 5", "2, 16, 11"})
-    void shouldDedicateCpusToFixGatewaysOnlyIfThereAreSeveralShards(
+    @CsvSource({"1, 8, 5", "2, 13, 5", "2, 12, 0"})
+    void shouldLeaveSharedCpusForFixGatewaysOnlyIfThereAreSeveralShards(
             int shardCount, int cpuCount, int expectedCpuCount) {
         List<NodeConfig> nodes =
                 NodePlanner.planNodes(new NodeCounts(1, 1, 1, List.of(1), shardCount), List.of(LOOPBACK), 7000);
