@@ -70,7 +70,9 @@ public final class ByteConnection {
         }
         if (!closed && bytes.getPendingBytes() > 0) {
             int offset = output.claim(bytes.getPendingBytes());
-            outputBuffer.getBuffer().putBytes(offset, bytes.getBuffer(), bytes.getStartOffset(), bytes.getPendingBytes());
+            outputBuffer
+                    .getBuffer()
+                    .putBytes(offset, bytes.getBuffer(), bytes.getStartOffset(), bytes.getPendingBytes());
             flush();
         }
         bytes.clear();

@@ -46,7 +46,9 @@ class TestInitiator {
 
     void connect(NodeConfig node) {
         connection = new ByteConnection(
-process.getLoop(),                 process.getLoop().getNetwork().connect(node.getEndpoint(Service.FIX)), new InputHandler());
+                process.getLoop(),
+                process.getLoop().getNetwork().connect(node.getEndpoint(Service.FIX)),
+                new InputHandler());
     }
 
     ByteConnection getConnection() {

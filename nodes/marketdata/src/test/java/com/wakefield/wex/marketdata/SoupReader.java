@@ -22,7 +22,8 @@ final class SoupReader implements ByteConnection.Handler {
     SoupReader(SimulatedFeed feed, String publisher, Service service, String packet) {
         process = feed.simulation.startProcess("reader");
         Endpoint endpoint = feed.getConfig(publisher).getEndpoint(service);
-        connection = new ByteConnection(process.getLoop(), process.getLoop().getNetwork().connect(endpoint), this);
+        connection = new ByteConnection(
+                process.getLoop(), process.getLoop().getNetwork().connect(endpoint), this);
         sendPacket(packet);
     }
 

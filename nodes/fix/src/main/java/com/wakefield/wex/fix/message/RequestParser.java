@@ -100,7 +100,11 @@ public final class RequestParser {
             Fields fields, int session, int refusedTag, boolean busy, LongPredicate isReplayed, long logonTimeMs) {
         char msgType = fields.getMsgType();
         Attributes.NONE.setAsPayload(input);
-        frame.setMemory(Frame.HEADER_LENGTH, FixRequestInputEncoder.BLOCK_LENGTH, (byte) 0);
+        Arrays.fill(
+                frame.byteArray(),
+                Frame.HEADER_LENGTH,
+                Frame.HEADER_LENGTH + FixRequestInputEncoder.BLOCK_LENGTH,
+                (byte) 0);
         input.msgType((byte) msgType)
                 .session(session)
                 .msgSeqNum(fields.getInteger(FIX44Tags.MsgSeqNum, 1, Long.MAX_VALUE));

@@ -5,9 +5,9 @@ import com.wakefield.wex.transport.tcp.ReadBudget;
 import com.wakefield.wex.transport.timing.OrderLimits;
 
 /**
- * Limits each connection to one time slice of work per iteration, so that a flood waits in its own socket.
- * Most of a request's work follows its save, so the slice is converted to bytes at the event loop's recent time per byte
- * of members' input. See journal/fix-overload.md.
+ * Limits each connection to one time slice of work per iteration, so that a flood waits in its own socket. Most of a
+ * request's work follows its save, so the slice is converted to bytes at the event loop's recent time per byte of
+ * members' input. See journal/fix-overload.md.
  */
 final class ReadQuota {
     /** For a connection without a backlog, whose burst of orders can still be accepted. */

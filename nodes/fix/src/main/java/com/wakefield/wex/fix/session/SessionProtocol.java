@@ -26,8 +26,8 @@ final class SessionProtocol {
     private static final long READ_PAUSE_NS = MILLISECONDS.toNanos(1);
 
     /**
-     * A session with a backlog is not read while this many of its messages are unsaved. One sync saves them all at once,
-     * and other sessions' orders wait while they are applied.
+     * A session with a backlog is not read while this many of its messages are unsaved. One sync saves them all at
+     * once, and other sessions' orders wait while they are applied.
      */
     private static final int MAX_UNSAVED_BACKLOG_COUNT = 512;
 

@@ -23,6 +23,9 @@ final class Arena implements AutoCloseable {
     /** Above the C library's largest threshold for giving an allocation its own mapping. */
     private static final int SLAB_LENGTH = 32 * CHUNK_LENGTH;
 
+    /** As long as the longest allocation. */
+    private static final byte[] ZEROS = new byte[8 * 1024];
+
     private final List<ByteBuffer> slabs = new ArrayList<>();
     private final List<UnsafeBuffer> chunks = new ArrayList<>();
     private final Long2LongHashMap freeListsByLength = new Long2LongHashMap(NULL);
@@ -39,7 +42,8 @@ final class Arena implements AutoCloseable {
         if (getLong(address) != NULL) {
             freeListsByLength.put(length, getLong(address));
         }
-        getBuffer(address).setMemory(getOffset(address), length, (byte) 0);
+        // Unsafe.setMemory is a native call, whereas a copy is compiled in line.
+        getBuffer(address).putBytes(getOffset(address), ZEROS, 0, length);
         return address;
     }
 

@@ -16,10 +16,11 @@ import org.agrona.concurrent.UnsafeBuffer;
  * <pre>
  * offset  size  field
  *      0     8  one bit for each ID of the group that is in the set
- *      8     1  length of the IDs
- *      9     1  length of their prefix, which precedes the counter
- *     10     4  counter divided by 64
- *     14     n  prefix, padded with zeros to a multiple of 8 bytes
+ *      8     8  an {@link InlineAlias}
+ *     16     1  length of the IDs
+ *     17     1  length of their prefix, which precedes the counter
+ *     18     4  counter divided by 64
+ *     22     n  prefix, padded with zeros to a multiple of 8 bytes
  * </pre>
  *
  * <p>The other methods act on the ID of the last {@link #select}.
@@ -28,8 +29,12 @@ final class ClOrdIdSet {
     /** No ID has this key. */
     static final long NO_KEY = 0;
 
+    /** The highest set bit of each key. No other alias of an order has it as its highest. */
+    static final long KEY_FLAG = 1L << 62;
+
     private static final int MAX_COUNTER_DIGITS = 9;
-    private static final int NAME_OFFSET = Long.BYTES;
+    private static final int INLINE_ALIAS_OFFSET = Long.BYTES;
+    private static final int NAME_OFFSET = 2 * Long.BYTES;
     private static final int PREFIX_OFFSET_IN_NAME = 2 + Integer.BYTES;
 
     private final Arena arena;
@@ -50,6 +55,11 @@ final class ClOrdIdSet {
         this.arena = arena;
         this.hashSeed = hashSeed;
         this.addressesByHash = LongTable.createMap(arena, hashSeed);
+    }
+
+    /** Returns {@link Arena#NULL} unless {@code key} is a result of {@link #createKey}. */
+    static long findInlineAliasAddress(long key) {
+        return key < KEY_FLAG ? Arena.NULL : (key - KEY_FLAG) / Long.SIZE + INLINE_ALIAS_OFFSET;
     }
 
     int size() {
@@ -84,7 +94,7 @@ final class ClOrdIdSet {
 
     /** Returns a number that stands for the selected ID alone, or {@link #NO_KEY} if it has none yet. */
     long findKey() {
-        return groupAddress == Arena.NULL ? NO_KEY : groupAddress * Long.SIZE + bitIndex;
+        return groupAddress == Arena.NULL ? NO_KEY : KEY_FLAG + groupAddress * Long.SIZE + bitIndex;
     }
 
     /** Like {@link #findKey}, but assigns a key if necessary. That does not add the ID. */

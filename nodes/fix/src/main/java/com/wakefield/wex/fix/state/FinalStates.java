@@ -10,8 +10,8 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * How the orders ended that have left an {@link OrderTable}, by the keys of their ClOrdIDs. Each key has two bits in a
- * word that consecutive keys share, and an order with fills also has a record.
+ * How the orders ended that have left an {@link OrderTable}, by the keys of their ClOrdIDs. Each key has two bits in
+ * its {@link InlineAlias} or in a word that consecutive keys share, and an order with fills also has a record.
  */
 final class FinalStates {
     private static final int ORDER_ID_OFFSET = 0;
@@ -59,7 +59,10 @@ final class FinalStates {
 
     void add(long key, byte status, long fillRecord) {
         long statusBits = STATUSES.indexOf(status);
-        if (statusBits > 0) {
+        long inlineAddress = InlineAlias.findWord(arena, key);
+        if (statusBits > 0 && inlineAddress != Arena.NULL) {
+            InlineAlias.addStatusBits(arena, inlineAddress, statusBits);
+        } else if (statusBits > 0) {
             long wordKey = key | INDEX_IN_WORD_MASK;
             statusWords.put(wordKey, statusWords.get(wordKey) | (statusBits << getShift(key)));
         }
@@ -75,7 +78,10 @@ final class FinalStates {
 
     /** Sets the status and the fills of {@code order} to those of the order with {@code key}. */
     void copyTo(long key, FixOrderEncoder order) {
-        int statusBits = (int) (statusWords.get(key | INDEX_IN_WORD_MASK) >>> getShift(key)) & (STATUSES.length() - 1);
+        long inlineAddress = InlineAlias.findWord(arena, key);
+        int statusBits = inlineAddress == Arena.NULL
+                ? (int) (statusWords.get(key | INDEX_IN_WORD_MASK) >>> getShift(key)) & (STATUSES.length() - 1)
+                : InlineAlias.getStatusBits(arena, inlineAddress);
         if (statusBits > 0) {
             order.status((byte) STATUSES.charAt(statusBits));
         }

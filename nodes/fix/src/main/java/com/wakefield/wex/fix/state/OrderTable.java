@@ -13,13 +13,13 @@ import org.jspecify.annotations.Nullable;
  * each ClOrdID that has been given to it: its <i>aliases</i>. A returned {@link Order} is valid until the next call.
  */
 final class OrderTable {
-    private static final int FIRST_ALIAS_OFFSET = BitUtil.align(Order.LENGTH, Long.BYTES);
-    private static final int NEXT_CLOSED_OFFSET = FIRST_ALIAS_OFFSET + Long.BYTES;
+    private static final int LATER_ALIASES_OFFSET = BitUtil.align(Order.LENGTH, Long.BYTES);
+    private static final int NEXT_CLOSED_OFFSET = LATER_ALIASES_OFFSET + Long.BYTES;
     private static final int ACCEPTANCE_SEQUENCE_OFFSET = NEXT_CLOSED_OFFSET + Long.BYTES;
     private static final int FIRST_KEY_OFFSET = ACCEPTANCE_SEQUENCE_OFFSET + Long.BYTES;
     private static final int SIDE_NODE_OFFSET = FIRST_KEY_OFFSET + Long.BYTES;
     private static final int ORDER_LENGTH = SIDE_NODE_OFFSET + SideIndex.NODE_LENGTH;
-    // An alias is a ClOrdID's key and the address of the order's next alias.
+    // Each alias after the first is a ClOrdID's key and the address of the order's next alias.
     private static final int NEXT_ALIAS_OFFSET = Long.BYTES;
     private static final int ALIAS_LENGTH = 2 * Long.BYTES;
 
@@ -58,15 +58,17 @@ final class OrderTable {
     }
 
     void addAlias(Order target, long key) {
-        if (key != ClOrdIdSet.NO_KEY && !addressesByAlias.contains(key)) {
-            addressesByAlias.put(key, target.getAddress());
-            if (getFirstKey(target) == ClOrdIdSet.NO_KEY) {
-                arena.putLong(target.getAddress() + FIRST_KEY_OFFSET, key);
-            }
+        if (key == ClOrdIdSet.NO_KEY || findAddressByAlias(key) != Arena.NULL) {
+            return;
+        }
+        setAddressOfAlias(key, target.getAddress());
+        if (getFirstKey(target) == ClOrdIdSet.NO_KEY) {
+            arena.putLong(target.getAddress() + FIRST_KEY_OFFSET, key);
+        } else {
             long alias = arena.allocate(ALIAS_LENGTH);
             arena.putLong(alias, key);
-            arena.putLong(alias + NEXT_ALIAS_OFFSET, arena.getLong(target.getAddress() + FIRST_ALIAS_OFFSET));
-            arena.putLong(target.getAddress() + FIRST_ALIAS_OFFSET, alias);
+            arena.putLong(alias + NEXT_ALIAS_OFFSET, arena.getLong(target.getAddress() + LATER_ALIASES_OFFSET));
+            arena.putLong(target.getAddress() + LATER_ALIASES_OFFSET, alias);
         }
     }
 
@@ -77,7 +79,7 @@ final class OrderTable {
 
     @Nullable
     Order findByAlias(long key) {
-        return wrapUnlessNull(addressesByAlias.get(key));
+        return wrapUnlessNull(findAddressByAlias(key));
     }
 
     /** {@code orderId} is the OrderID of FIX: the first exchange order ID. */
@@ -209,19 +211,43 @@ final class OrderTable {
         if (addressesByOrderId.contains(order.read().firstExchangeOrderId())) {
             addressesByOrderId.remove(order.read().firstExchangeOrderId());
         }
-        long fillRecord =
-                getFirstKey(order) == ClOrdIdSet.NO_KEY ? Arena.NULL : finalStates.createFillRecord(order.read());
-        long alias = arena.getLong(address + FIRST_ALIAS_OFFSET);
-        while (alias != Arena.NULL) {
-            long nextAlias = arena.getLong(alias + NEXT_ALIAS_OFFSET);
-            finalStates.add(arena.getLong(alias), order.read().status(), fillRecord);
-            addressesByAlias.remove(arena.getLong(alias));
-            arena.free(alias, ALIAS_LENGTH);
-            alias = nextAlias;
+        if (getFirstKey(order) != ClOrdIdSet.NO_KEY) {
+            long fillRecord = finalStates.createFillRecord(order.read());
+            removeAlias(getFirstKey(order), fillRecord);
+            long alias = arena.getLong(address + LATER_ALIASES_OFFSET);
+            while (alias != Arena.NULL) {
+                long nextAlias = arena.getLong(alias + NEXT_ALIAS_OFFSET);
+                removeAlias(arena.getLong(alias), fillRecord);
+                arena.free(alias, ALIAS_LENGTH);
+                alias = nextAlias;
+            }
         }
         sideIndex.removeNode(address + SIDE_NODE_OFFSET);
         order.freeAttributes();
         arena.free(address, ORDER_LENGTH);
+    }
+
+    private void removeAlias(long key, long fillRecord) {
+        finalStates.add(key, order.read().status(), fillRecord);
+        setAddressOfAlias(key, Arena.NULL);
+    }
+
+    private long findAddressByAlias(long key) {
+        long inlineAddress = InlineAlias.findWord(arena, key);
+        return inlineAddress == Arena.NULL
+                ? addressesByAlias.get(key)
+                : InlineAlias.getOrderAddress(arena, inlineAddress);
+    }
+
+    private void setAddressOfAlias(long key, long address) {
+        long inlineAddress = InlineAlias.findWord(arena, key);
+        if (inlineAddress != Arena.NULL) {
+            InlineAlias.setOrderAddress(arena, inlineAddress, key, address);
+        } else if (address == Arena.NULL) {
+            addressesByAlias.remove(key);
+        } else {
+            addressesByAlias.put(key, address);
+        }
     }
 
     private @Nullable Order wrapUnlessNull(long address) {

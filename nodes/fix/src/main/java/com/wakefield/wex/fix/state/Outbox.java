@@ -13,6 +13,7 @@ import com.wakefield.wex.protocol.codec.FixOrderMessageEncoder;
 import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.replication.log.OutputAppender;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +53,11 @@ final class Outbox {
 
     /** Starts an order message whose other fields are 0. Finish it with {@link #sendOrderMessage}. */
     FixOrderMessageEncoder startOrderMessage(char msgType, char subtype) {
-        buffer.setMemory(Frame.HEADER_LENGTH, FixOrderMessageEncoder.BLOCK_LENGTH, (byte) 0);
+        Arrays.fill(
+                buffer.byteArray(),
+                Frame.HEADER_LENGTH,
+                Frame.HEADER_LENGTH + FixOrderMessageEncoder.BLOCK_LENGTH,
+                (byte) 0);
         orderAttributesLength = 0;
         exchangeAttributesLength = 0;
         routeNumber = Routes.NO_ROUTE;

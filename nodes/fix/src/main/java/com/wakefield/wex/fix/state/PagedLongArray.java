@@ -13,6 +13,10 @@ final class PagedLongArray {
     private final LongTable addressesByPageNumber;
     private long length;
 
+    // The page of the latest access. Page numbers start at 1.
+    private long cachedPageNumber;
+    private long cachedPageAddress;
+
     PagedLongArray(Arena arena, long hashSeed) {
         this.arena = arena;
         this.addressesByPageNumber = LongTable.createMap(arena, hashSeed);
@@ -29,6 +33,7 @@ final class PagedLongArray {
     void append(long value) {
         if (length % VALUES_PER_PAGE == 0) {
             addressesByPageNumber.put(getPageNumber(length), arena.allocate(PAGE_LENGTH));
+            cachedPageNumber = 0;
         }
         arena.putLong(getAddress(length++), value);
     }
@@ -40,6 +45,7 @@ final class PagedLongArray {
             if (address != Arena.NULL) {
                 addressesByPageNumber.remove(number);
                 arena.free(address, PAGE_LENGTH);
+                cachedPageNumber = 0;
             }
         }
     }
@@ -68,7 +74,11 @@ final class PagedLongArray {
     }
 
     private long getAddress(long index) {
-        return addressesByPageNumber.get(getPageNumber(index)) + index % VALUES_PER_PAGE * Long.BYTES;
+        if (getPageNumber(index) != cachedPageNumber) {
+            cachedPageNumber = getPageNumber(index);
+            cachedPageAddress = addressesByPageNumber.get(cachedPageNumber);
+        }
+        return cachedPageAddress + index % VALUES_PER_PAGE * Long.BYTES;
     }
 
     private static long getPageNumber(long index) {

@@ -52,7 +52,10 @@ final class PendingRequests {
 
     private final Arena arena;
     private final LongTable addressesByRequestId;
-    /** The end of each request's list of duplicates, which is the request itself while there are none. */
+    /**
+     * The end of each request's list of duplicates, which is the request itself while there are none. A request without
+     * duplicates is left out if its digest finds it.
+     */
     private final LongTable lastAddressesByClOrdIdKey;
 
     private final FixRequestInputDecoder decoder = new FixRequestInputDecoder();
@@ -93,8 +96,8 @@ final class PendingRequests {
         long address = copyInput(input);
         arena.putLong(address + SEQUENCE_OFFSET, sequence);
         addressesByRequestId.put(requestId, address);
-        if (clOrdIdKey != ClOrdIdSet.NO_KEY) {
-            arena.putLong(address + CL_ORD_ID_KEY_OFFSET, clOrdIdKey);
+        arena.putLong(address + CL_ORD_ID_KEY_OFFSET, clOrdIdKey);
+        if (clOrdIdKey != ClOrdIdSet.NO_KEY && requestId != digest) {
             lastAddressesByClOrdIdKey.put(clOrdIdKey, address);
         }
         encoder.wrap(arena.getBuffer(address), Arena.getOffset(address))
@@ -158,7 +161,13 @@ final class PendingRequests {
     boolean tryAddDuplicate(long clOrdIdKey, FixRequestInputDecoder duplicate) {
         long lastAddress = lastAddressesByClOrdIdKey.get(clOrdIdKey);
         if (lastAddress == Arena.NULL) {
-            return false;
+            lastAddress = addressesByRequestId.get(
+                    UsedClOrdIds.computeDigest(duplicate.buffer(), ClOrdIds.getOffset(duplicate)));
+            if (lastAddress == Arena.NULL
+                    || clOrdIdKey == ClOrdIdSet.NO_KEY
+                    || arena.getLong(lastAddress + CL_ORD_ID_KEY_OFFSET) != clOrdIdKey) {
+                return false;
+            }
         }
         long address = copyInput(duplicate);
         arena.putLong(lastAddress + NEXT_DUPLICATE_OFFSET, address);
@@ -245,7 +254,7 @@ final class PendingRequests {
     void removeSelected(SessionState session, DuplicateHandler handler) {
         addressesByRequestId.remove(decoder.request().requestId());
         long clOrdIdKey = arena.getLong(selectedAddress + CL_ORD_ID_KEY_OFFSET);
-        if (clOrdIdKey != ClOrdIdSet.NO_KEY) {
+        if (lastAddressesByClOrdIdKey.contains(clOrdIdKey)) {
             lastAddressesByClOrdIdKey.remove(clOrdIdKey);
         }
         long massCancelAddress = arena.getLong(selectedAddress + MASS_CANCEL_OFFSET);

@@ -80,18 +80,18 @@ final class UsedClOrdIds {
 
     /** Returns the key under which to give the ID to an order. */
     long createKey() {
-        return format == FixFormat.V2 ? fingerprint : ids.createKey();
+        return format == FixFormat.V2 ? getFingerprintKey() : ids.createKey();
     }
 
     @Nullable
     Order findOrder(OrderTable orders) {
         Order order = orders.findByAlias(isRecovered() ? digest : ids.findKey());
-        return order == null && hasFingerprints() ? orders.findByAlias(fingerprint) : order;
+        return order == null && hasFingerprints() ? orders.findByAlias(getFingerprintKey()) : order;
     }
 
     /** Sets the state of {@code order} to that of the old order that was entered with the ID, if there was one. */
     void copyFinalState(OrderTable orders, FixOrderEncoder order) {
-        long key = ids.containsSelected() || !hasFingerprints() ? ids.findKey() : fingerprint;
+        long key = ids.containsSelected() || !hasFingerprints() ? ids.findKey() : getFingerprintKey();
         orders.getFinalStates().copyTo(isRecovered() ? digest : key, order);
     }
 
@@ -105,6 +105,10 @@ final class UsedClOrdIds {
         fingerprints.readFrom(input);
         ids.readFrom(input);
         recoveredDigests.readFrom(input);
+    }
+
+    private long getFingerprintKey() {
+        return fingerprint & ~ClOrdIdSet.KEY_FLAG;
     }
 
     private boolean hasFingerprints() {

@@ -57,7 +57,8 @@ public final class SoupClient {
             long sequence,
             Listener listener) {
         this.listener = listener;
-        this.connection = new ByteConnection(loop, loop.getNetwork().connect(server), new InputHandler(), MAX_BATCH_LENGTH);
+        this.connection =
+                new ByteConnection(loop, loop.getNetwork().connect(server), new InputHandler(), MAX_BATCH_LENGTH);
         this.checkTimer = loop.createTimer(this::checkSilence);
         checkTimer.scheduleRepeating(CHECK_INTERVAL_NS);
         String login =
