@@ -9,6 +9,7 @@ import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Node;
 import com.wakefield.wex.transport.Timer;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -68,6 +69,33 @@ class FloodTest {
         exchange.getFixBackupProcesses().forEach(SimulatedProcess::resume);
         IntStream.range(0, orderCount).forEach(index -> flooder.expectMessage("150=8|5002=100|11=" + index));
         flooder.expectMessage("150=4|11=cancel");
+    }
+
+    /** Socket calls take most of each iteration, and must not count against the large session until it starves. */
+    @Test
+    void shouldLetTheLargestSessionCatchUpAfterAPause() {
+        TestInitiator large = exchange.logOn("fix-1");
+        TestInitiator small = exchange.logOn("fix-2");
+        large.getConnection().setReadEnabled(false);
+        small.getConnection().setReadEnabled(false);
+        Node primaryNode = exchange.getNode(exchange.getFixPrimary());
+        SimulatedProcess primary = exchange.getProcess(exchange.getFixPrimary());
+        primary.setSocketCallCostNs(45_000);
+        long initialCount = getReceivedCount(primaryNode);
+
+        primary.pause();
+        for (int step = 0; step < 1_000; step++) {
+            IntStream.range(0, 6).forEach(index -> large.sendOrder("11=" + large.nextSeqNum));
+            IntStream.range(0, 2).forEach(index -> small.sendOrder("11=" + small.nextSeqNum));
+            exchange.getSimulation().runFor(Duration.ofNanos(200_000));
+            if (step == 250) {
+                primary.resume();
+            }
+        }
+
+        assertThat(initialCount + 8_000 - getReceivedCount(primaryNode))
+                .as("unread messages")
+                .isLessThan(50);
     }
 
     private static long getReceivedCount(Node node) {

@@ -10,7 +10,7 @@ public final class ReadBudget {
     private static final long BUDGET_NS = MICROSECONDS.toNanos(800);
 
     /** A small part of the queue limit, and many times the cost of a system call. */
-    public static final long MAX_SLICE_NS = MICROSECONDS.toNanos(200);
+    private static final long MAX_SLICE_NS = MICROSECONDS.toNanos(200);
 
     private int previousBacklogCount;
     private int backlogCount;

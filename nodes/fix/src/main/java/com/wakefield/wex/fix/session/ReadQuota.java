@@ -1,7 +1,6 @@
 package com.wakefield.wex.fix.session;
 
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.tcp.ReadBudget;
 import com.wakefield.wex.transport.timing.OrderLimits;
 
 /**
@@ -10,8 +9,14 @@ import com.wakefield.wex.transport.timing.OrderLimits;
  * members' input. See journal/fix-overload.md.
  */
 final class ReadQuota {
+    /** The time per byte includes an iteration's fixed cost, which can be 300 µs. A shorter slice starves a backlog. */
+    private static final long BACKLOG_SLICE_NS = OrderLimits.MAX_QUEUED_NS / 10;
+
     /** For a connection without a backlog, whose burst of orders can still be accepted. */
     private static final long BURST_SLICE_NS = OrderLimits.MAX_QUEUED_NS / 4;
+
+    /** Of a mean iteration's input. Where iterations are long, a slice would never let a large session catch up. */
+    private static final double MIN_INPUT_SHARE = 1.0 / 3;
 
     /** One or two requests. */
     private static final int MIN_READ_LENGTH = 256;
@@ -42,7 +47,9 @@ final class ReadQuota {
             recentDurationNs = DECAY_FACTOR * recentDurationNs + Math.max(1, nowNs - iterationArrivalNs);
             recentLength *= DECAY_FACTOR;
         }
-        long sliceNs = hasBacklog ? ReadBudget.MAX_SLICE_NS : BURST_SLICE_NS;
-        return Math.max(MIN_READ_LENGTH, (int) (sliceNs * recentLength / recentDurationNs));
+        long sliceNs = hasBacklog ? BACKLOG_SLICE_NS : BURST_SLICE_NS;
+        double sliceLength = sliceNs * recentLength / recentDurationNs;
+        double shareLength = MIN_INPUT_SHARE * (1 - DECAY_FACTOR) * recentLength;
+        return Math.max(MIN_READ_LENGTH, (int) Math.max(sliceLength, shareLength));
     }
 }
