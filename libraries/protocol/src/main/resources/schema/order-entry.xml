@@ -205,7 +205,7 @@
     <field name="queryId" id="1" type="int64"/>
     <field name="cursorOrderId" id="2" type="int64" description="0, or that of the previous page, like the next field."/>
     <field name="cursorIndex" id="3" type="int32"/>
-    <field name="session" id="4" type="int32"/>
+    <field name="session" id="4" type="int32" description="0 from a member. The gateway sets it."/>
     <field name="partition" id="5" type="uint16"/>
   </sbe:message>
 

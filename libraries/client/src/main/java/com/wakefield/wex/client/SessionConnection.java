@@ -440,11 +440,6 @@ final class SessionConnection implements GatewayConnector.Handler {
         }
 
         @Override
-        public int getSession() {
-            return session;
-        }
-
-        @Override
         public int getPartitionCount() {
             return partitionCount;
         }

@@ -383,12 +383,16 @@ final class MemberConnection implements ConnectionHandler {
 
     private void forwardOpenOrdersQuery(Frame frame) {
         OpenOrdersQueryDecoder query = frame.decode(new OpenOrdersQueryDecoder());
-        if (query.session() != account.session() || query.partition() >= partitions.size()) {
-            throw new ProtocolException("OpenOrdersQuery has session " + query.session() + " and partition "
-                    + query.partition() + ", expected " + account.session() + " and less than " + partitions.size());
+        if (query.session() != 0) {
+            throw new ProtocolException("unexpected message type " + frame.getType() + ": it has session "
+                    + query.session() + ", and only a gateway may set that field");
+        }
+        if (query.partition() >= partitions.size()) {
+            throw new ProtocolException(
+                    "OpenOrdersQuery has partition " + query.partition() + ", expected less than " + partitions.size());
         }
         if (directory.getPolicy(account.member()).admitQuery(loop.getNowNs())) {
-            partitions.get(query.partition()).forwardOpenOrdersQuery(query, connection);
+            partitions.get(query.partition()).forwardOpenOrdersQuery(query, account.session(), connection);
         }
     }
 

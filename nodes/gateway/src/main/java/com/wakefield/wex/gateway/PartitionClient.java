@@ -123,16 +123,16 @@ final class PartitionClient implements ReplicaLink.Listener, PrimaryLocator.List
     }
 
     /** Passes a member's OpenOrdersQuery to the primary, if there is one. The member repeats it until it has a page. */
-    void forwardOpenOrdersQuery(OpenOrdersQueryDecoder query, Connection member) {
+    void forwardOpenOrdersQuery(OpenOrdersQueryDecoder query, int session, Connection member) {
         ReplicaLink primary = locator.getPrimary();
         if (primary != null) {
-            queryingMembersBySession.put(query.session(), member);
+            queryingMembersBySession.put(session, member);
             primary.getConnection()
                     .append(new OpenOrdersQueryEncoder())
                     .queryId(query.queryId())
                     .cursorOrderId(query.cursorOrderId())
                     .cursorIndex(query.cursorIndex())
-                    .session(query.session())
+                    .session(session)
                     .partition(index);
         }
     }

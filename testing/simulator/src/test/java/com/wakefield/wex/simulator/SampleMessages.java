@@ -233,7 +233,7 @@ final class SampleMessages {
     private static List<byte[]> createMemberMessages() {
         return List.of(
                 Frames.encodeLogin(TRADING_DAY, 1),
-                encode(new OpenOrdersQueryEncoder(), query -> query.session(1)),
+                encode(new OpenOrdersQueryEncoder(), query -> query.queryId(1)),
                 Frames.encodeRequest(Action.ENTER, 1, 0, SYMBOL),
                 Frames.encodeRequest(Action.REPLACE, 2, 1, SYMBOL),
                 Frames.encodeRequest(Action.CANCEL, 3, 1, SYMBOL),

@@ -34,8 +34,6 @@ public final class OpenOrderLister {
         @Nullable
         Connection findConnection();
 
-        int getSession();
-
         int getPartitionCount();
 
         long getLastReportSequence(int partition);
@@ -142,7 +140,7 @@ public final class OpenOrderLister {
                     .queryId(queryId)
                     .cursorOrderId(cursorOrderId)
                     .cursorIndex(cursorIndex)
-                    .session(login.getSession())
+                    .session(0)
                     .partition(partition);
             timer.schedule(RETRY_DELAY_NS);
         } else if (IntStream.range(0, sequences.length)
