@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class FlushOrderTest {
@@ -22,26 +21,9 @@ class FlushOrderTest {
     /** For each iteration of the loop, the indexes of the connections that it has written, in order. */
     private final List<List<Integer>> writesByIteration = new ArrayList<>();
 
-    @BeforeEach
-    void connect() {
-        SimulatedProcess server = simulation.startProcess("server");
-        for (int port = 1; port <= CONNECTION_COUNT; port++) {
-            Endpoint endpoint = new Endpoint("server", port);
-            clients.add(new RecordingHandler());
-            server.getLoop().listen(endpoint, ConnectionTest.OPTIONS, new RecordingHandler());
-            process.getLoop().connect(endpoint, ConnectionTest.OPTIONS, CREDENTIALS, clients.get(port - 1));
-        }
-        process.execute(() -> {});
-        simulation.runFor(Duration.ofMillis(50));
-        IntStream.range(0, CONNECTION_COUNT).forEach(this::recordWrites);
-        process.getLoop().addAgent(nowNs -> {
-            writesByIteration.add(new ArrayList<>());
-            return 0;
-        });
-    }
-
     @Test
     void shouldPollBetweenFewWritesAndWriteTheLargestBatchFirst() {
+        connect(CONNECTION_COUNT);
         process.execute(() -> {
             for (int index = 0; index < CONNECTION_COUNT; index++) {
                 clients.get(index).sendText("x".repeat(10 * index));
@@ -59,6 +41,7 @@ class FlushOrderTest {
 
     @Test
     void shouldWriteAPrioritizedConnectionBeforeLargerBatches() {
+        connect(CONNECTION_COUNT);
         clients.get(7).connection.prioritize();
 
         process.execute(() -> clients.forEach(client -> client.sendText(client == clients.get(7) ? "" : "longer")));
@@ -69,6 +52,7 @@ class FlushOrderTest {
 
     @Test
     void shouldWriteMoreAfterLongWork() {
+        connect(CONNECTION_COUNT);
         process.execute(() -> {
             process.chargeCpuTime(4 * CONNECTION_COUNT * WRITE_COST_NS);
             clients.forEach(client -> client.sendText("message"));
@@ -80,6 +64,7 @@ class FlushOrderTest {
 
     @Test
     void shouldWriteAShortMessageWhileLargerBatchesSaturateTheLoop() {
+        connect(CONNECTION_COUNT);
         List<RecordingHandler> busyClients = clients.subList(1, CONNECTION_COUNT);
         process.getLoop().addAgent(nowNs -> {
             busyClients.forEach(client -> client.sendText("message"));
@@ -92,6 +77,34 @@ class FlushOrderTest {
         simulation.runFor(Duration.ofMillis(20));
 
         assertThat(listWrites()).contains(0);
+    }
+
+    @Test
+    void shouldWriteALongBacklogInLargeButBoundedParts() {
+        connect(640);
+
+        process.execute(() -> clients.forEach(client -> client.sendText("message")));
+        simulation.runFor(Duration.ofMillis(10));
+
+        assertThat(writesByIteration.subList(0, 9)).allMatch(writes -> writes.size() == 64);
+        assertThat(listWrites()).hasSize(640).doesNotHaveDuplicates();
+    }
+
+    private void connect(int connectionCount) {
+        SimulatedProcess server = simulation.startProcess("server");
+        for (int port = 1; port <= connectionCount; port++) {
+            Endpoint endpoint = new Endpoint("server", port);
+            clients.add(new RecordingHandler());
+            server.getLoop().listen(endpoint, ConnectionTest.OPTIONS, new RecordingHandler());
+            process.getLoop().connect(endpoint, ConnectionTest.OPTIONS, CREDENTIALS, clients.get(port - 1));
+        }
+        process.execute(() -> {});
+        simulation.runFor(Duration.ofMillis(50));
+        IntStream.range(0, connectionCount).forEach(this::recordWrites);
+        process.getLoop().addAgent(nowNs -> {
+            writesByIteration.add(new ArrayList<>());
+            return 0;
+        });
     }
 
     private void recordWrites(int clientIndex) {

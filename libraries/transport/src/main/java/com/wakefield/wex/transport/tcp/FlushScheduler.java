@@ -21,8 +21,8 @@ public final class FlushScheduler {
     /** So few pending outputs are written as they become due, however slow the writes are. */
     private static final int MAX_UNRANKED_COUNT = 8;
 
-    /** Each iteration examines every pending output, and must write enough of them for that cost to be small. */
-    private static final int MAX_DUE_COUNT_PER_WRITE = 8;
+    /** Later outputs wait in the order of their arrival, which bounds the cost of an iteration. */
+    private static final int MAX_RANKED_COUNT = 128;
 
     private final EventLoop loop;
     private final Group prioritizedGroup = new Group(new FlushPolicy(true));
@@ -65,7 +65,7 @@ public final class FlushScheduler {
     final class Group {
         private final ArrayDeque<ConnectionOutput> pendingOutputs = new ArrayDeque<>();
         private final PriorityQueue<ConnectionOutput> dueOutputs = new PriorityQueue<>(ConnectionOutput.WRITE_ORDER);
-        private final Consumer<ConnectionOutput> rescheduler = this::scheduleFlush;
+        private final Consumer<ConnectionOutput> rescheduler = pendingOutputs::addFirst;
         private final FlushPolicy policy;
 
         private Group(FlushPolicy policy) {
@@ -84,14 +84,19 @@ public final class FlushScheduler {
         private int flushDueOutputs(long sliceNs) {
             policy.advanceTo(loop.getNowNs());
             int flushedCount = selectDueOutputs();
+            boolean hasUnexaminedOutputs = dueOutputs.size() == MAX_RANKED_COUNT;
             long startNs = loop.getNowNs();
-            int minCount = flushedCount + dueOutputs.size() / MAX_DUE_COUNT_PER_WRITE;
+            // A long backlog shows that the loop cannot afford short iterations. Up to half of it is written at once.
+            int minCount = flushedCount + dueOutputs.size() * dueOutputs.size() / (2 * MAX_RANKED_COUNT);
             while (!dueOutputs.isEmpty() && (flushedCount < minCount || loop.getNowNs() - startNs < sliceNs)) {
                 flushOutput(dueOutputs.remove());
                 flushedCount++;
             }
-            dueOutputs.forEach(rescheduler);
-            dueOutputs.clear();
+            if (!dueOutputs.isEmpty() || hasUnexaminedOutputs) {
+                deadlineNs = Math.min(deadlineNs, loop.getNowNs());
+                dueOutputs.forEach(rescheduler);
+                dueOutputs.clear();
+            }
             return flushedCount;
         }
 
@@ -102,7 +107,9 @@ public final class FlushScheduler {
         private int selectDueOutputs() {
             boolean flushesAll = pendingOutputs.size() <= MAX_UNRANKED_COUNT;
             int flushedCount = 0;
-            for (int remainingCount = pendingOutputs.size(); remainingCount > 0; remainingCount--) {
+            for (int remainingCount = pendingOutputs.size();
+                    remainingCount > 0 && dueOutputs.size() < MAX_RANKED_COUNT;
+                    remainingCount--) {
                 ConnectionOutput output = pendingOutputs.remove();
                 long dueNs = output.computeFlushTimeNs();
                 if (dueNs > loop.getNowNs()) {
