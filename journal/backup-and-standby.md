@@ -105,4 +105,6 @@ It had a cost that was not foreseen: two replicas that lacked 21 kB were behind 
 Of the 11.7 s, 3.9 were the command's start and its 3 s wait for the old site, 4.6 were two changes of the configuration, for which 17 nodes shared one lock and a busy disk, 1.1 the snapshot and the fork, and 2.1 the start and the election.
 A shorter wait would more often turn a slow old site into a lost one.
 
-In a rehearsal from the release archive, `wex check` found a load run across a promotion safe, but a subscriber that had not been reading needed 4.9 s to catch up at the new site, against the promised second. The cause is not known.
+In a rehearsal from the release archive, `wex check` found a load run across a promotion safe, but a subscriber that had not been reading needed 4.9 s to catch up at the new site, against the promised second.
+That is the outage plus [bug 19](bugs/019-all-publishers-restart.md). In a reproduction with 200 subscribers, the longest catch-up was 4.6 s. The cold election came 4.3 s after the kill, the new site's publisher was current 1.0 s later, and its relay
+after another 0.06 s. So subscribers that resumed during the outage missed the second that restarts at the election. Their books were marked stale.

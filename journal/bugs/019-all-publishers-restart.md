@@ -6,7 +6,7 @@ Status: open.
 
 **Symptom.** A subscriber was current 2.8 s after the last order, with an almost empty journal. Its books were marked stale meanwhile.
 
-**Cause.** Only publishers build books. A new one must start its process, and replay the journal after its checkpoint.
+**Cause.** Only publishers build books. A new one must start its process, and replay the journal after its checkpoint. A [promotion](../backup-and-standby.md) has the same effect, since a standby site's publishers start only then.
 
 **Attempts.** None since [the warm-up is skipped](../feed-failover.md#not-fixed) in this case. The start of a process alone exceeds the
 limit, so more frequent checkpoints would not keep it. Some running process must already have the books, which is what another publisher is.
