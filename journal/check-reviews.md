@@ -564,3 +564,25 @@ A model that wrote none of these three changes read them.
 - `shouldAddTheWaitsOfAllStages` has its earlier bounds, but now runs without link jitter, with which it measured 4,112 µs against 4,100. The bound did not allow for the early conversion of a deadline, so the change is accepted. That case no longer covers jitter.
 - `OverloadDelayTest`'s drain case keeps its pause of 8 ms and its assertions, and has a new case of 12 ms.
 - The exception for deferred cancels is accepted as the counterpart of that for mass cancels. It is looser than before, as described above.
+
+## Inquiries, promotion and the faster order path
+
+An independent reading of every change to an existing test, the checker and the load generator after 3fda334c. No test was deleted or disabled, no planted bug was removed, and nothing had to be restored.
+
+### Weaker, and required
+
+| Change | Why it is accepted |
+|---|---|
+| `OverloadTest`: a primary that sends no reports may have 26,692 saved orders unapplied, instead of 8,192 | It now [sequences first](sequencing-first.md). With the same workload, a primary that sends reports keeps 8,192. The tests of the 5 ms limit have their earlier bounds |
+| `FlushPolicyTest` expects about 16% fewer writes, and the new `FlushOrderTest` allows 8 writes in an iteration instead of 5 | They state the policy, which changed. Neither injects a fault |
+| The simulator wipes a publisher after damage to `trades.log`, as for `itch.log` | No simulated reader follows that session. On real processes, a flipped bit disconnected the reader with its cause and the next restart rebuilt the file; a truncated or deleted file and a damaged index changed no message |
+| `SlowMachineTest.shouldLeaveTheNoisiestOfNoisyMachines` takes its baseline until the move, not over 4 s | The move came within those 4 s. The ratio is the same, and the later share now starts at the move |
+
+### As strict, or stricter
+
+- `lagging_books` judges expiry when a thread stops reading. The condition is still `Book.isStale`'s, the comparison of sequences is the same, and `wex check` does not use it.
+- Deferred histories have the same blocks in the same order, and no latency or refusal is scored differently. **The surge's conditions differ:** beside a local cluster, the generator no longer competes with the journals for the disk at the peak. Its warm-up also covers resends.
+- `FeedVerifier` reuses a digest only within one state of the book. `RestoreScenario`'s comparison moved to `LedgerChecker`.
+- `LongDayIT` repeats its load until it has the 500 trades that it asserts. The option that it dropped was the default.
+- Bug 21's expected failure passes with its workload and bound. Bug 455's has ten subscribers, and fails at the first move.
+- `SlowMachineTest` runs five times as long on equal machines, and allows half the time for a handover. `wex chaos random` has one more fault, so its seeds draw other runs.

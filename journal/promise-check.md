@@ -236,3 +236,22 @@ member had to change gateways. Not covered: power loss, TLS, GLIMPSE, FIX drop c
 26. **Open.** When CPUs were starved, `queuedUs` understated waits. In seed 7214, 24 native orders exceeded the limit. Some, sent over 100 ms, share one timestamp
     and have `queuedUs` below 3,500, while their gateway alternated between direct and forwarded links. Either the timestamp or the link's
     estimate is wrong. Repeated pauses of a primary did not reproduce it.
+
+## Inquiries, promotions and the market's rules
+
+Python clients written from the docs ran against real processes on a crowded host, at a few hundred to 40,000 messages/s. Each compared an answer with what the members had received.
+
+| Subject | Conditions | Result |
+|---|---|---|
+| `orders`, `find-order`, `export-trades`, native and FIX lists, the trades session | Concurrent replaces, killed primaries and publishers, breaks, promotions with the FIX shard ahead and behind, `next-day --pin`, a session of 820,000 reports | Bugs [525](bugs/525-fix-orders-kept-behind-void-reports.md) and [526](bugs/526-find-order-shows-a-void-fill.md) |
+| Packed books and the directory | Prices from $0.0001 to $190,000, auctions, a failover, a switch and back | 7,408 books equaled those of format 3, and the final ones the members' orders |
+| Resends, refusals, both order limits, confirmations of freshness | 63 pauses, slowdowns, kills and restarts; 46,000 accepted orders and replaces; 260 resent requests | No resend traded, and no refused ID took effect. At most 29.2 ms from the write to the entry, and 4,997 µs queued. None of 41,000 confirmed books lacked an event that a member had received before the confirmed time |
+| Histories and logins | Two restores of one `tar`; logins during an outage; the successor's token at a replaced site | Each void fill was named, and no match ID repeated. A grace period applied from its confirmation. The token fenced the site, also after its restart |
+| Auctions, bands, breaks, hidden shares, Rule 201 | About 45 hand-computed cases | One share could start a limit state, which is fixed. Two [differences from the plan](price-bands.md) remain |
+
+Smaller finds that remain:
+
+- A break that a recovery voids is announced to FIX only by the News. Repeating the break makes the positions agree again.
+- After a break, an open FIX order's OrderQty exceeds CumQty plus LeavesQty, as [decided](trade-breaks.md).
+- `promote` waited for its whole `--timeout` with one gateway drained, although the site was active after 2 s.
+- The count in the answer to a member-wide cancel has only the sender's own orders.
