@@ -227,6 +227,8 @@ final class ReplicaProtocol implements PeerSet.Handler {
         do {
             position = applier.getPosition();
             workCount += storage.applyUpTo(state.getSavedPosition());
+            // Several slices in one step would count as a pause.
+            loop.refreshTime();
         } while (applier.getPosition() > position && applier.getPosition() < endPosition);
         return workCount;
     }

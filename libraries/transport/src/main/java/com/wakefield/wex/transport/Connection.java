@@ -258,6 +258,11 @@ public final class Connection {
         return input.getArrivalNs();
     }
 
+    /** Returns until when the pending output is held back to save packets. */
+    public long computeFlushTimeNs() {
+        return output.computeFlushTimeNs();
+    }
+
     /** See {@link ArrivalEstimator#getQueueStartNs}. */
     public long getQueueStartNs() {
         return input.getQueueStartNs();
