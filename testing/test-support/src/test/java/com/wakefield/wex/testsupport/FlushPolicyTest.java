@@ -76,6 +76,13 @@ class FlushPolicyTest {
     }
 
     @Test
+    void shouldWriteFourLinksOnASlowNetworkAboutEvery400Microseconds() {
+        connect("server", FAR_LATENCY_NS, 4).forEach(link -> link.client.connection.prioritize());
+
+        assertThat(countWrites(clientProcess, getClients())).isBetween(4 * 85, 4 * 125);
+    }
+
+    @Test
     void shouldWriteSessionsOnASlowNetworkInBursts() {
         connect("server", FAR_LATENCY_NS, 50);
         countWrites(clientProcess, getClients());

@@ -38,7 +38,10 @@ final class FlushPolicy {
     /** At the highest load that a slow network bears, about 0.12, the interval is then one round trip. */
     private static final int NETWORK_DELAY_WEIGHT = 9;
 
-    /** A tenth of that interval, rounded to a power of 2. */
+    /** Links are a small part of the packets, and each order waits for four of them. */
+    private static final int PRIORITIZED_NETWORK_DELAY_WEIGHT = 2;
+
+    /** A tenth of a round trip, rounded to a power of 2. */
     private static final long MAX_BURST_PERIOD_NS = 1 << 18;
 
     /** Several usual intervals, so that one burst does not delay what follows it. */
@@ -77,7 +80,8 @@ final class FlushPolicy {
      * @param lowestRoundTripNs the lowest recent one, which also shows a peer that has become slow
      */
     long computeIntervalNs(int batchLength, long networkDelayNs, long lowestRoundTripNs) {
-        long pathIntervalNs = NETWORK_DELAY_WEIGHT * networkDelayNs + lowestRoundTripNs;
+        int delayWeight = prioritized ? PRIORITIZED_NETWORK_DELAY_WEIGHT : NETWORK_DELAY_WEIGHT;
+        long pathIntervalNs = delayWeight * networkDelayNs + lowestRoundTripNs;
         long weight = Math.max(batchLength, prioritized ? MIN_PRIORITIZED_BATCH_LENGTH : SMALL_BATCH_LENGTH);
         double localIntervalNs = (double) (FULL_LOAD_INTERVAL_NS * SMALL_BATCH_LENGTH) / weight;
         long intervalNs = (long) (load * (localIntervalNs + pathIntervalNs)) - IDLE_ALLOWANCE_NS;
@@ -85,11 +89,11 @@ final class FlushPolicy {
     }
 
     /**
-     * Rounds {@code dueNs} up to a grid that all connections share, so that a tunnel wakes up once for several packets.
-     * The period is a power of 2, and so the grids of different delays coincide.
+     * Rounds {@code dueNs} up to a grid that the ordinary connections share, so that a tunnel wakes up once for several
+     * packets. The period is a power of 2, and so the grids of different delays coincide.
      */
     long alignToBurst(long dueNs, long networkDelayNs) {
         long periodNs = Long.highestOneBit(Math.min(MAX_BURST_PERIOD_NS, (long) (2 * load * networkDelayNs)));
-        return periodNs < IDLE_ALLOWANCE_NS ? dueNs : (dueNs + periodNs - 1) & -periodNs;
+        return prioritized || periodNs < IDLE_ALLOWANCE_NS ? dueNs : (dueNs + periodNs - 1) & -periodNs;
     }
 }
