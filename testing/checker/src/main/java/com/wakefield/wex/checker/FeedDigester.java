@@ -5,6 +5,7 @@ import com.wakefield.wex.checker.digest.FeedDigest.BookGroup;
 import com.wakefield.wex.checker.digest.FeedDigest.CatchUp;
 import com.wakefield.wex.checker.digest.FeedDigest.CurrentPeriod;
 import com.wakefield.wex.checker.digest.Promise;
+import com.wakefield.wex.checker.digest.SequenceDeltas;
 import com.wakefield.wex.checker.history.HistoryListener;
 import com.wakefield.wex.protocol.Symbols;
 import java.util.ArrayDeque;
@@ -310,7 +311,7 @@ final class FeedDigester implements HistoryListener {
                     for (int index = group.length - 1; index > 0; index--) {
                         group[index] -= group[index - 1];
                     }
-                    groups.add(new BookGroup(depth, group, digestSum));
+                    groups.add(new BookGroup(depth, new SequenceDeltas(group), digestSum));
                 }
             });
             return new FeedDigest(

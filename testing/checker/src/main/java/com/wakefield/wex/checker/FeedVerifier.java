@@ -11,6 +11,7 @@ import com.wakefield.wex.protocol.Symbols;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.PrimitiveIterator;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -84,17 +85,18 @@ final class FeedVerifier {
         digestsByDepth.clear();
         while (!cursors.isEmpty() && cursors.element().symbolSequence <= book.getSymbolSequence()) {
             GroupCursor cursor = cursors.remove();
-            long[] deltas = cursor.group.sequenceDeltas();
             cursor.digestSum += digestsByDepth.computeIfAbsent(cursor.group.depth(), book::computeDigest);
             if (cursor.symbolSequence < book.getSymbolSequence()) {
                 addBookViolation(cursor.symbolSequence + " is from the middle of an input that ends at "
                         + book.getSymbolSequence());
-            } else if (++cursor.bookIndex < deltas.length) {
-                cursor.symbolSequence += deltas[cursor.bookIndex];
+            } else if (cursor.deltas.hasNext()) {
+                cursor.symbolSequence += cursor.deltas.nextLong();
                 cursors.add(cursor);
             } else if (cursor.digestSum != cursor.group.digestSum()) {
-                addBookViolation((deltas.length == 1 ? "" : deltas[0] + " to ") + cursor.symbolSequence + " with depth "
-                        + cursor.group.depth() + " differs from the true book");
+                long firstSequence = cursor.group.sequenceDeltas().iterator().nextLong();
+                addBookViolation(
+                        (firstSequence == cursor.symbolSequence ? "" : firstSequence + " to ") + cursor.symbolSequence
+                                + " with depth " + cursor.group.depth() + " differs from the true book");
             }
         }
     }
@@ -145,13 +147,14 @@ final class FeedVerifier {
     /** The next book of a group, and the sum of the true digests of the books before it. */
     private static final class GroupCursor {
         final BookGroup group;
-        int bookIndex;
+        final PrimitiveIterator.OfLong deltas;
         long symbolSequence;
         long digestSum;
 
         GroupCursor(BookGroup group) {
             this.group = group;
-            this.symbolSequence = group.sequenceDeltas()[0];
+            this.deltas = group.sequenceDeltas().iterator();
+            this.symbolSequence = deltas.nextLong();
         }
     }
 }

@@ -16,8 +16,7 @@ public record FeedDigest(
      *
      * @param sequenceDeltas each book's symbol sequence minus that of the previous book in the group
      */
-    @SuppressWarnings("ArrayRecordComponent") // A run has millions of sequences, and groups are never compared.
-    public record BookGroup(int depth, long[] sequenceDeltas, long digestSum) {}
+    public record BookGroup(int depth, SequenceDeltas sequenceDeltas, long digestSum) {}
 
     /**
      * The newest book that a subscriber had {@code limitNs} after a catch-up began at {@code startNs}. The last two

@@ -1,10 +1,13 @@
 package com.wakefield.wex.load.check;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.wakefield.wex.checker.digest.Digest;
+import com.wakefield.wex.checker.digest.SequenceDeltas;
 import com.wakefield.wex.config.AtomicFile;
 import com.wakefield.wex.config.InputException;
 import java.io.IOException;
@@ -27,6 +30,7 @@ final class DigestFile {
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .visibility(PropertyAccessor.GETTER, Visibility.NONE)
             .visibility(PropertyAccessor.FIELD, Visibility.ANY)
+            .addMixIn(SequenceDeltas.class, SequenceDeltasAsArray.class)
             .build();
 
     private DigestFile() {}
@@ -52,7 +56,9 @@ final class DigestFile {
                 throw new InputException(file, "not a digest of format version " + VERSION);
             }
             // Reading to the end verifies the gzip checksum.
-            return JSON.readValue(input.readAllBytes(), Digest.class);
+            return JSON.readerFor(Digest.class)
+                    .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                    .readValue(input);
         } catch (IOException e) {
             throw new InputException(file, "not an output directory or an intact digest file: " + e);
         }
@@ -65,5 +71,14 @@ final class DigestFile {
         } catch (IOException e) {
             return false;
         }
+    }
+
+    @SuppressWarnings({"UnusedMethod", "UnusedVariable"}) // Jackson applies the annotations to SequenceDeltas.
+    private abstract static class SequenceDeltasAsArray {
+        @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+        SequenceDeltasAsArray(long[] deltas) {}
+
+        @JsonValue
+        abstract long[] toArray();
     }
 }
