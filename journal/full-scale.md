@@ -9,6 +9,7 @@ One machine cannot hold 250,000 subscribers' sockets and packets, and one edge r
 3. Does a window that ignores pauses end the refusals of [half-idle small machines](small-machines.md)?
 
 The smallest cluster that answers them has 4 partitions, 8 gateways, 24 edge relays, 8 hosts of members and 18 of subscribers, with publishers and inner relays on shared hosts.
+The subscribers' hosts saturated, so later runs have 36. Changes to the order path are tried first on 21 machines, at half the surge.
 
 ## Where the time goes
 
@@ -46,3 +47,33 @@ The rest of each small machine's four cores was idle. Loops that poll count as c
 - The subscribers' hosts were saturated, and each subscriber sent five packets a second. The one host with half as many had a staleness of 144 / 343 and caught up in 764 ms.
 
 The check found no loss and no false book in 70 million requests and 487 million books, against 11 of the 12 journals, but 994,970 late catch-ups. Digesting a journal took 130 to over 200 s.
+
+## After the first changes
+
+ecc496cc on 100 machines, which were quieter but partly older. Each of 72 subscriber processes preferred one edge relay, and the relays' hosts had the documented `net.core.rmem_max`.
+A cell with three values has the median host or process, the one at the 90th percentile, and the last.
+
+| | 170 s | 100 s, with faults |
+|---|---|---|
+| Requests: p50 ms, cancels' p99 ms, busy | 17, 34, 5.7% | 18, 42, 7.8% |
+| Refusals for the deadline, of all requests | 0.01% | 0.15% |
+| Longest gap, ms | 58 | 167 |
+| From the gateway to the partition and back, p50 / p99 ms | 9.9 / 21, 10 / 22, 10 / 22 | |
+| Replication; a backup's sync, on the median host | 4.1 / 9.9; 1.4 / 7.0 | |
+| Healthy staleness p99, ms | 186, 285, 476 | 182, 235, 581 |
+| Longest catch-up of a process, ms | 751, 1,113, not by the end | 801, 1,004, 1,731 |
+| Processes with a catch-up over 1 s, or lagging books at the end | 13 of 72 | 8 of 72 |
+| Check | None: it ran out of memory | Clean for all members and 3 of the 72 subscriber processes, against 9 of 12 journals |
+
+Gateways computed for 0.65 cores and were in the kernel for 1.35; primaries 0.93 and 1.62; edge relays 1.09 and 1.61. So the order path still mostly waited, and nearly all that it refused would have met the deadline.
+[The feeds' tail](fan-out-at-full-size.md) came from single slow machines.
+
+The faults came 6 to 10 s apart: 20 ms of delay on a gateway and on a primary; a frozen backup; power loss on the hot symbol's primary, a gateway, an edge relay, and an inner relay with a publisher; and a gateway and a replica cut off for 5 s.
+That replica had handed its role over before. The lost primary did not restart, because the script had not synced its copy of the cluster file; it now does. The lost relay's subscribers needed 1.2 to 1.7 s by the generator's measure.
+
+**The check does not keep up.** 250,000 subscribers' digests of 100 s are 1.2 GB, and each sequence took eight bytes in memory. It now takes one, but a journal with all of them was still not digested after 240 s, against 100 to over 130 s with three.
+
+| Half the surge on 21 machines that lost up to 1.8 cores, 30 s, unchecked | Busy, % | p50, ms | Cancels' p99, ms |
+|---|---|---|---|
+| 6a3cab7f, with 20,800 subscribers | 2.4, 1.8 | 17, 14 | 151, 56 |
+| d7052dd, between those runs, without subscribers | 3.9 | 15 | 80 |
