@@ -41,6 +41,25 @@ Half the surge on small machines then had 2.4 and 1.8% (d7052dd: 3.9%), before t
 
 **Not built:** counting a wait only during a sustained overload. It would turn the remaining refusals into queueing beyond the 5 ms that members are promised, and the deadline alone would still miss the goal of 0.05%.
 
+## Short pauses
+
+The whole surge on quiet small machines still got 5.7%, of which the deadline explained 0.01%. Iterations took 0.03 to 0.08 ms at p50 and 1.6 to 2 ms at p99, with little steal. The probable cause is the tunnel, which preempts the loops.
+A step of under 1 ms counted in full, and any longer one as 1 ms. A link's flush interval, up to 1.9 ms there, counted too. Simulated with pauses of 0.2 to 2.5 ms every 4 ms and slower CPUs, in percent:
+
+| Orders/ms | 400 | 480 | 560 |
+|---|---|---|---|
+| Before | 0.30 | 0.38 | |
+| Only 1.7 ms less of the link's wait | 0.015 | 0.25 | |
+| Only a step limit of 0.2 ms in every process | 0 | 0.08 | |
+| Only read slices of 0.6 ms | 0.30 | 0.38 | |
+| No flush interval, and an adaptive step limit in gateways | 0.008 | 0.14 | 1.1 |
+| **The same in replicas too, adapting faster** | 0.005 | 0.02 | 0.10 |
+
+A fixed limit of 0.25 ms took the steps of a slow CPU for pauses, and hid its queue. So each pause doubles the limit, and each other step lowers it by a 64th. A primary now reads its clock after each slice of matching.
+
+**This has not been measured on those machines**, and the simulation has none of their refusals in gateways' sockets, which were 22%. While a busy session's socket is never empty, its orders are dated from their send time,
+which includes the member's flush interval and jitter. Recording the socket's unread length at the end of each slice would date them exactly.
+
 ## The window
 
 A refusal costs the primary nearly as much as an acceptance. So near the capacity, one millisecond too much in its queue refuses many milliseconds of orders, and only a gateway can end that.

@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 /**
  * The monotonic time of an event loop, less the pauses of its thread. Each step of a loop, such as one socket's read or
  * write, is shorter than {@link #MAX_STEP_NS}. So a longer step was paused, and counts as that long. Sleep counts in
- * full.
+ * full. See journal/pause-backlogs.md.
  */
 public final class RunningClock {
     public static final long MAX_STEP_NS = MILLISECONDS.toNanos(1);
