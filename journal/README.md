@@ -53,6 +53,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [fix-session-state](fix-session-state.md) | Sequence resets that lose no fill, exact ClOrdIDs, and the limits of a shard |
 | [fix-session-cases](fix-session-cases.md) | QuickFIX's session acceptance cases: queueing behind a gap, and what differs on purpose |
 | [fix-routes](fix-routes.md) | Returning OnBehalfOfCompID as DeliverToCompID at no cost to other sessions |
+| [fix-cost](fix-cost.md) | The CPU time and memory of a FIX request, beside QuickFIX/J |
 | [fix-overload](fix-overload.md) | Floods and overload of a FIX shard |
 | [fix-load](fix-load.md) | The FIX gateway's speed, and how its sessions are checked |
 

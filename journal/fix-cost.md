@@ -1,0 +1,40 @@
+# The CPU time and memory of a FIX request
+
+The aim was as many messages per core as a QuickFIX/J acceptor that only acknowledges, at the same p99. **It is missed.** The machines are those of [fix-overload](fix-overload.md).
+
+## Where the time goes
+
+Xeon, one shard at 40,000/s. The primary took 23 µs per request: applying 34%, writes to members and order gateways 22%, their reads and the poll 13%, parsing 10%, formatting 7% and replication 7%. The kernel had 35% in all.
+A backup took 11 µs, 8 of them to apply. So applying, which runs on three nodes, is half of a shard's time, and a snapshot's replay runs it once more on each. QuickFIX/J took 52 µs there.
+
+The guess was that socket calls still dominated, as in [fix-load](fix-load.md). But a replay of the journal alone takes 6.6 µs per request, with a flat profile: each request touches a dozen hash table slots, order records and list nodes in
+170 MB, and none has more than 6%.
+
+## Changes
+
+| Change | Measure | Before | After | |
+|---|---|---|---|---|
+| Prefetch an entry's slots and records in three passes | Replay, µs per request, switched every 500 entries of 5 inputs | 7.5, 6.5, 8.1 | 8.2, 7.4, 9.3 | Not kept |
+| A ClOrdID's record holds its order and final status. A pending request needs no second table entry. Appends cache their page. Zeroing makes no native call | Replay of a million requests, interleaved in one process, with equal state hashes. The four were not measured apart | 7.5, 6.6, 6.8 | 6.1, 5.3, 5.4 | Kept |
+| The same | State after that replay, MiB | 171 | 148 | |
+| Writes to members follow the [flush policy](flush-policy.md) | The primary's writes per second at 40,000/s | 55,000 | 29,000 | Kept |
+| FIX gateways block when idle, and are not pinned | Cores of 12 backups at 150,000/s, EPYC, with the changes above | 13.0 | 6.8, 7.0 | Kept |
+POLLROW
+## Result
+
+EPYC, 200 sessions at 150,000/s, 6 shards, one run each. All "after" runs had a defect that has been fixed since: the largest session [stayed behind](fix-overload.md#limiting-reads) after a pause, which is the likely cause of most busy replies.
+
+| | Acknowledged or took effect per s | p50, ms | Busy, % | FIX cores | Per core |
+|---|---|---|---|---|---|
+| QuickFIX/J (p99 2.0 ms) | 150,100 | 0.57 | 0 | 11.1 | 13,500 |
+| Before | 145,200 | 10.4 | 2.7 | 19.8 | 7,300 |
+| After, `benchmarks/fix` | 132,400 | 7.7 | about 13 | 14.3 | 9,300 |
+| After, two more runs | 128,800, 118,100 | 8.2, 13.2 | 11, 16 | 12.9, 13.1 | 10,000, 9,000 |
+| After, unsynced, the best and the worst of four | 144,700, 123,700 | 1.8, 2.8 | 2.4, 10 | 13.2, 14.0 | 11,000, 8,800 |
+| After, one shard with 100 sessions at 45,000/s (p99 20 ms) | 44,800 | 5.5 | 0.5 | 2.8 | 15,800 |
+
+## What stands in the way
+
+- **The p99.** A request waits for three syncs in sequence, two in the shard and one in its partition. A shard's sync alone had a median of 1.7 ms with 18 nodes on one disk, and QuickFIX/J's whole p99 is 2.0 ms.
+- **Uneven shards.** A hash assigns members, so the busiest of six shards gets 28% and is near its capacity, while the others pay for wake-ups: a backup takes 19 µs per request at 20,000/s, and 11 at 40,000. Four even shards would need about 11 cores.
+- **One native connection per session.** One per shard would save about 14% of a primary's time, but needs flow control per session. It was not built.
