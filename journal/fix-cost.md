@@ -28,7 +28,7 @@ EPYC, 200 sessions at 150,000/s, 6 shards, one run each. All "after" runs had a 
 |---|---|---|---|---|---|
 | QuickFIX/J (p99 2.0 ms) | 150,100 | 0.57 | 0 | 11.1 | 13,500 |
 | Before | 145,200 | 10.4 | 2.7 | 19.8 | 7,300 |
-| After, `benchmarks/fix` | 132,400 | 7.7 | about 13 | 14.3 | 9,300 |
+| After, `benchmarks/fix` | 132,400 | 7.7 | 203,000 orders | 14.3 | 9,300 |
 | After, two more runs | 128,800, 118,100 | 8.2, 13.2 | 11, 16 | 12.9, 13.1 | 10,000, 9,000 |
 | After, unsynced, the best and the worst of four | 144,700, 123,700 | 1.8, 2.8 | 2.4, 10 | 13.2, 14.0 | 11,000, 8,800 |
 | After, one shard with 100 sessions at 45,000/s (p99 20 ms) | 44,800 | 5.5 | 0.5 | 2.8 | 15,800 |

@@ -1,7 +1,7 @@
 # Floods and overload of a FIX shard
 
 Two aims: a session that floods its shard costs only itself ([bug 21](bugs/021-flood-makes-others-busy.md)), and at three times the capacity 90% of the capacity takes effect, with
-cancels' p99 under 50 ms. **The second is missed.** Cancels are now prompt up to about 80,000 messages/s, instead of 50,000, and throughput still falls.
+cancels' p99 under 50 ms. **The second is missed.** At nearly twice the capacity, cancels now take 64 ms instead of 2.8 s, but throughput still falls.
 
 The runs have one synced shard, 100 Zipf sessions and a surge of 5 s. "EPYC" is an otherwise idle 32-core machine. "Xeon" is 16 cores of a machine whose other half was overloaded, where the same code's cost varied by half.
 

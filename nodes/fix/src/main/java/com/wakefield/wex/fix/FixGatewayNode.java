@@ -52,9 +52,6 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
     /** An election disconnects every member, and FIX engines take seconds to reconnect. A crash is noticed at once. */
     private static final long PAUSE_TOLERANCE_NS = SECONDS.toNanos(2);
 
-    /** A poll is two empty reads. See journal/fix-load.md. */
-    private static final int MAX_ACK_POLL_COUNT = 32;
-
     /** A snapshot needs a second copy of the state, so a node takes up to half of its memory. */
     private static final int HOST_MEMORY_DIVISOR = 4;
 
@@ -201,15 +198,7 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
 
     private int doWork(long nowNs) {
         memoryReserver.poll();
-        int workCount = applyAndSend(nowNs);
-        // Other sockets would delay the acknowledgement by a whole iteration, twice for each request.
-        for (int pollCount = 0;
-                pollCount < MAX_ACK_POLL_COUNT && server != null && server.isAckImminent();
-                pollCount++) {
-            replica.readPeerInput();
-            workCount += applyAndSend(loop.getNowNs());
-        }
-        return workCount + replica.getFollowerServer().doWork();
+        return applyAndSend(nowNs) + replica.getFollowerServer().doWork();
     }
 
     private int applyAndSend(long nowNs) {

@@ -1,6 +1,5 @@
 package com.wakefield.wex.fix.session;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.replication.Replica;
@@ -22,12 +21,6 @@ final class AdmissionControl {
     // Otherwise iterations stay so long that every session's orders expire.
     private static final long OVERLOAD_DURATION_NS = MILLISECONDS.toNanos(100);
     private static final int FAIR_BATCH_SIZE = 8;
-
-    /** Less than an iteration of a loaded event loop. */
-    private static final long MAX_POLLED_LATENCY_NS = MICROSECONDS.toNanos(100);
-
-    /** Backups that take this long are not running, and polling may take their CPU. */
-    private static final long MAX_POLLED_AGE_NS = MICROSECONDS.toNanos(2_000);
 
     private final EventLoop loop;
     private final Replica<?> replica;
@@ -71,13 +64,6 @@ final class AdmissionControl {
         if (loop.getNowNs() - lastExpiryNs > OVERLOAD_DURATION_NS) {
             journalDelay.onQueueEmpty();
         }
-    }
-
-    /** Returns whether a backup is about to acknowledge an entry. */
-    boolean isAckImminent() {
-        return replica.getAppliedPosition() < endPosition
-                && saveLatency.getBaseRoundTripNs() < MAX_POLLED_LATENCY_NS
-                && getOldestEntryAgeNs() < MAX_POLLED_AGE_NS;
     }
 
     /**

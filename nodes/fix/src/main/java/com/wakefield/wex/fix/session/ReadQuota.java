@@ -1,5 +1,7 @@
 package com.wakefield.wex.fix.session;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.timing.OrderLimits;
 
@@ -9,8 +11,11 @@ import com.wakefield.wex.transport.timing.OrderLimits;
  * members' input. See journal/fix-overload.md.
  */
 final class ReadQuota {
-    /** The time per byte includes an iteration's fixed cost, which can be 300 µs. A shorter slice starves a backlog. */
-    private static final long BACKLOG_SLICE_NS = OrderLimits.MAX_QUEUED_NS / 10;
+    /**
+     * Other orders wait for about four iterations. But the time per byte includes an iteration's fixed cost, which can be
+     * 300 µs, and a shorter slice than that starves a backlog.
+     */
+    private static final long BACKLOG_SLICE_NS = MICROSECONDS.toNanos(350);
 
     /** For a connection without a backlog, whose burst of orders can still be accepted. */
     private static final long BURST_SLICE_NS = OrderLimits.MAX_QUEUED_NS / 4;

@@ -150,11 +150,6 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
         return backlogs;
     }
 
-    /** Returns whether a backup is about to acknowledge an entry. */
-    public boolean isAckImminent() {
-        return admission.isAckImminent();
-    }
-
     /** Closes the connections without a Logout, which would need a MsgSeqNum that only the next primary can assign. */
     @Override
     public void close() {
