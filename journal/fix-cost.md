@@ -19,7 +19,8 @@ The guess was that socket calls still dominated, as in [fix-load](fix-load.md). 
 | The same | State after that replay, MiB | 171 | 148 | |
 | Writes to members follow the [flush policy](flush-policy.md) | The primary's writes per second at 40,000/s | 55,000 | 29,000 | Kept |
 | FIX gateways block when idle, and are not pinned | Cores of 12 backups at 150,000/s, EPYC, with the changes above | 13.0 | 6.8, 7.0 | Kept |
-POLLROW
+| The primary no longer [polls its backups](fix-load.md#the-busiest-shard-alone) | Unsynced at 20,000/s, six runs each, in alternating threes: its cores; p50 in ms | 0.89-0.94; 0.4-1.6 | 0.79-0.86; 0.5-1.1 | Kept |
+
 ## Result
 
 EPYC, 200 sessions at 150,000/s, 6 shards, one run each. All "after" runs had a defect that has been fixed since: the largest session [stayed behind](fix-overload.md#limiting-reads) after a pause, which is the likely cause of most busy replies.
@@ -38,3 +39,18 @@ EPYC, 200 sessions at 150,000/s, 6 shards, one run each. All "after" runs had a 
 - **The p99.** A request waits for three syncs in sequence, two in the shard and one in its partition. A shard's sync alone had a median of 1.7 ms with 18 nodes on one disk, and QuickFIX/J's whole p99 is 2.0 ms.
 - **Uneven shards.** A hash assigns members, so the busiest of six shards gets 28% and is near its capacity, while the others pay for wake-ups: a backup takes 19 µs per request at 20,000/s, and 11 at 40,000. Four even shards would need about 11 cores.
 - **One native connection per session.** One per shard would save about 14% of a primary's time, but needs flow control per session. It was not built.
+
+## Memory and restarts
+
+An accepted request with a random ClOrdID now takes about 20 bytes less, and a refused one 8 more. On crowded CPUs, where many are refused, the state grew by 97 bytes per request from 0.4 to 4 million.
+The worst case by calculation is 103, so the 35 million requests for which `wex cluster plan` adds a shard fit a 16 GB host's default limit. The plan assumes that the hash spreads members evenly; the margin is 19%.
+
+A restart was not changed. It loads the whole state, and replays the journal since the last snapshot. These are seconds, on CPUs with a load average of 50 to 80:
+
+| Snapshot interval | Short day | Ten times as long |
+|---|---|---|
+| 8 MiB, `FIX=1 benchmarks/day-length 0.3 3`, before the changes above | 7.8 (CPU time 13.2) | 5.8 (16.0) |
+| The default, 0.4 and 4 million, two nodes | 16.2, 14.9 | 25.8, 24.7 |
+
+So the earlier [3.7 and 7.4 s](day-length.md#fix) did not repeat. With the default interval, the replay of up to two million requests is the larger part, and it is bounded. A shorter interval would cut it, but each snapshot rewrites the whole state,
+on the disk that orders wait for. The load still grows with the day; only ClOrdIDs on disk or incremental snapshots would remove that.

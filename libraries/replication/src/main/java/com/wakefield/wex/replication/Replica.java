@@ -289,16 +289,6 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
         protocol.sealEntry();
     }
 
-    /** Reads the peers' input now, so that {@link #doWork} can apply an entry in the iteration that wrote it. */
-    public void readPeerInput() {
-        for (int index = 0; index < peerSet.getPeers().size(); index++) {
-            Peer peer = peerSet.getPeers().get(index);
-            if (peer.isConnected()) {
-                peer.getConnection().readInput();
-            }
-        }
-    }
-
     /** Halts the set if its current or next primary lacks {@code entry}, which a running consumer has seen as saved. */
     public void verifySeenEntry(SavedEntry entry) {
         protocol.getRollbackDetector().addSeenEntry(entry, false);

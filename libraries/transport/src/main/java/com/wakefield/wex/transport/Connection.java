@@ -218,13 +218,6 @@ public final class Connection {
         output.flushIfDue();
     }
 
-    /** Reads the socket now instead of in the next iteration. Must not be called from a frame handler. */
-    public void readInput() {
-        if (state == State.OPEN && input.isEnabled()) {
-            socketHandler.onReadable();
-        }
-    }
-
     /** Pauses or resumes reading, to apply TCP backpressure. Frames that were already read are still delivered. */
     public void setReadEnabled(boolean enabled) {
         if (input.isEnabled() != enabled && state != State.CLOSED) {

@@ -12,8 +12,8 @@ import com.wakefield.wex.transport.timing.OrderLimits;
  */
 final class ReadQuota {
     /**
-     * Other orders wait for about four iterations. But the time per byte includes an iteration's fixed cost, which can be
-     * 300 µs, and a shorter slice than that starves a backlog.
+     * Other orders wait for about four iterations. But the time per byte includes an iteration's fixed cost, which can
+     * be 300 µs, and a shorter slice than that starves a backlog.
      */
     private static final long BACKLOG_SLICE_NS = MICROSECONDS.toNanos(350);
 
