@@ -2,7 +2,7 @@
 
 Each entry records one decision: the problem, the options with their numbers, what failed, and the choice. Entries describe the code
 as it was when they were written; [the manual](../docs/architecture.md) describes it as it is. Start with `order-path-design.md`,
-`order-book.md` and `write-pacing.md`.
+`order-book.md` and `write-pacing.md`. The testers and reviewers in these entries are models.
 
 [The index of bugs](bugs/README.md) has one entry for each: who found it, its cause, its fix and its test. [One entry](cost-of-the-fixes.md) has what the fixes cost together.
 

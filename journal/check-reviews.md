@@ -325,7 +325,7 @@ The arguments in [bugs](bugs/README.md) that no further fix exists, or that none
 
 These promises became narrower, or are still broken by a bug that is marked as fixed:
 
-- The 5 ms of a FIX order leave out two syncs, one of which is a wait (bugs 8 and 311). That is within the text of fbfc45e, but not the brief's, and has no expected failure.
+- The 5 ms of a FIX order leave out two syncs, one of which is a wait (bugs 8 and 311). That is within the text of fbfc45e, but not the required limit on an order's whole wait, and has no expected failure.
 - An ITCH session gets no end if all its publishers are down at `next-day` (bug 284), and cancel on disconnect can be late (bug 75).
 - A client that forwards no `GatewayQuery` can be disconnected needlessly, or have its cancels wait (bug 3).
 - A FIX session gets busy during its own large mass cancel with a Side (bug 282). After a shard loses its journals, one partition that is down stops its orders in all (bug 13).

@@ -247,7 +247,7 @@ Python clients written from the docs ran against real processes on a crowded hos
 | Packed books and the directory | Prices from $0.0001 to $190,000, auctions, a failover, a switch and back | 7,408 books equaled those of format 3, and the final ones the members' orders |
 | Resends, refusals, both order limits, confirmations of freshness | 63 pauses, slowdowns, kills and restarts; 46,000 accepted orders and replaces; 260 resent requests | No resend traded, and no refused ID took effect. At most 29.2 ms from the write to the entry, and 4,997 µs queued. None of 41,000 confirmed books lacked an event that a member had received before the confirmed time |
 | Histories and logins | Two restores of one `tar`; logins during an outage; the successor's token at a replaced site | Each void fill was named, and no match ID repeated. A grace period applied from its confirmation. The token fenced the site, also after its restart |
-| Auctions, bands, breaks, hidden shares, Rule 201 | About 45 hand-computed cases | One share could start a limit state, which is fixed. Two [differences from the plan](price-bands.md) remain |
+| Auctions, bands, breaks, hidden shares, Rule 201 | About 45 cases with expected results that a model computed | One share could start a limit state, which is fixed. Two [differences from the plan](price-bands.md) remain |
 
 Smaller finds that remain:
 

@@ -20,9 +20,9 @@ The ID can still be accepted if the new login is sequenced before the mark or an
 or is left before the mark has gone: in an overload, or in about the first 150 ms of an outage.
 The client library never resends such an ID, and the FIX gateway resends no order.
 
-**Proof that the rest excludes a prompt `BUSY`.** Let both backups lag, as in the brief's surge, so that nothing can be saved for 100 ms. Take two runs:
+**Proof that the rest excludes a prompt `BUSY`.** Let both backups lag, as in a surge, so that nothing can be saved for 100 ms. Take two runs:
 
-1. The member sends order n. The brief demands a busy reply after 5 ms. The gateway and the primary then fail.
+1. The member sends order n. The 5 ms limit demands a busy reply after 5 ms. The gateway and the primary then fail.
 2. The member sends nothing, and the same two nodes fail.
 
 The backups have received the same bytes in both. In each run the member logs in at another gateway and sends order n, with the same bytes: a released
@@ -38,7 +38,7 @@ stalled. Each ran three times, alternating with the version that was kept: 500,0
 | `UNAVAILABLE` while overdue | 62, 63, 62% | 72, 73, 71% | 7, 7, 7 ms | 17, 19, 18 ms |
 
 An overloaded partition is one that cannot save in time. So the first policy makes the reply wait far past 5 ms, and the second replaces most busy replies
-with one that the released example program does not retry. Both break a promise of the brief in every overload, to protect only a client that resends a refused ID against the protocol.
+with one that the released example program does not retry. Both break the promise of a prompt busy reply in every overload, to protect only a client that resends a refused ID against the protocol.
 
 A third prototype waited for the mark only while the primary accepted inputs, and for at most 5 ms. On an idle simulated cluster, a refusal then took 2.0 instead of 0.24 ms.
 It was not kept. With a healthy partition, a gateway gives `BUSY` only to an order that is already 5 ms old, so any wait is past the limit. For the rate limit it would fit,
