@@ -52,6 +52,13 @@ Reading the clock for each order's deadline takes another 6%, and stays.
 
 ## Nasdaq's executions
 
+| ITCH 5.0 message | Rows, on the one session of its symbol |
+|---|---|
+| Add (`A`, `F`), delete (`D`) | an enter, a cancel |
+| Partial cancel (`X`) | a replace with a lower total, which keeps priority |
+| Replace (`U`) | a cancel and an enter |
+| Execution (`E`, `C`) | an IOC order at the resting order's price |
+
 The cluster reproduces 5,874 of the 5,978 executions in the midday extract, with a clean check. A throwaway price-time book
 in Python gives the same number. The figure quoted with the data, 5,543, did not come out of any mapping tried:
 
