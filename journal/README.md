@@ -69,7 +69,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [order-attributes](order-attributes.md) | Accounts, tags and short sales as a payload after the unchanged blocks, and what they cost |
 | [disk-writes](disk-writes.md) | Bytes written per message, and preallocated against sparse segments |
 | [segment-compression](segment-compression.md) | Compressing, recycling, repairing and archiving segments |
-| [data-identity](data-identity.md) | Telling whose data a disk holds, guarding truncation, and migrating data that has no identity |
+| [data-identity](data-identity.md) | Telling whose data a disk holds, guarding truncation, migrating data that has no identity, and the files' layouts |
 | [histories](histories.md) | Naming each cold election, so that a restore is found by comparison and repeats no ID |
 | [day-rollover](day-rollover.md) | Opening a day with two replicas, moving yesterday aside safely, and correcting a date |
 | [rebuild](rebuild.md) | Rebuilding a wiped replica at the peak rate |
