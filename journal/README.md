@@ -40,7 +40,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [network-cuts](network-cuts.md) | Reaching a primary through its backups, and when to ask members to move |
 | [write-pacing](write-pacing.md) | Packet budgets and compression on virtual networks |
 | [flush-policy](flush-policy.md) | Batching writes by load on every network, sleeping under load, and why there is no native transport |
-| [edge-latency](edge-latency.md) | Where a request waits between the member and the link, time slices for writes, and the cost of a socket call |
+| [edge-latency](edge-latency.md) | Time slices for writes, the cost of a socket call, the generator's stalls, and packets on small machines |
 | [message-versions](message-versions.md) | Optional fields without a longer frame header |
 | [stale-orders-in-the-library](stale-orders-in-the-library.md) | Orders that wait for a login, and mass cancels that do not know the mark |
 | [order-tracker](order-tracker.md) | Open orders and positions in the client library, through restarts and void fills |

@@ -6,6 +6,8 @@ a faster loop only made smaller batches. Slow networks had a separate mechanism,
 All cluster figures are for half the surge on 16 cores: 750,000 messages/s, 300 sessions, 4 gateways, 4 sending threads and one partition. Other builds and clusters used the machine's
 other 16 cores and its disk, so CPU time and write rates compare well, and latencies only within one table.
 
+[Later changes](edge-latency.md) added time slices, and replaced the lowest round trip with the median.
+
 ## Where the time goes
 
 A sending thread spent 54.5% of its samples in `write`, 9.1% in `read`, 4.2% in `epoll_wait` and 24% in its own and the library's code. So a write costs about 7 µs, and a read 2.
