@@ -22,7 +22,6 @@ public final class BacklogMonitor {
     private final OrderLimits limits;
     private final QueueDelayController entries;
     private final MatcherQueue matcherQueue = new MatcherQueue();
-    private final WaitPredictor waitPredictor = new WaitPredictor();
     private long endPosition;
     private long matcherCaughtUpNs;
     private long pollNs;
@@ -56,7 +55,6 @@ public final class BacklogMonitor {
         heldNs += isHolding ? runningNs - pollNs : 0;
         pollNs = runningNs;
         long appliedPosition = replica.getLeadingAppliedPosition();
-        waitPredictor.update(appliedPosition, !matcherQueue.isEmpty(), loop.getNowNs());
         matcherQueue.update(replica.getSavedPosition(), appliedPosition, runningNs);
         if (replica.getServingRole() != ReplicaRole.PRIMARY) {
             return false;
@@ -95,10 +93,7 @@ public final class BacklogMonitor {
 
     /** Returns about how long a new order would wait for the matcher. */
     long getMatcherDelayNs() {
-        // The matcher works on while the order is saved.
-        long predictedNs = waitPredictor.predictWaitNs(replica.getEndPosition())
-                - (Boolean.getBoolean("nobase") ? 0 : entries.getEstimator().getBaseRoundTripNs());
-        return Math.max(Boolean.getBoolean("old") ? 0 : predictedNs, Math.min(matcherQueue.getAgeNs(), matcherQueue.estimateDrainNs()));
+        return Math.min(matcherQueue.getAgeNs(), matcherQueue.estimateDrainNs());
     }
 
     /** Returns whether new orders should wait in {@link HeldOrders}. */

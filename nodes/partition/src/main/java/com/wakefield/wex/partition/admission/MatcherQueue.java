@@ -56,10 +56,6 @@ final class MatcherQueue {
         savedPosition = newSavedPosition;
     }
 
-    boolean isEmpty() {
-        return endPositions.isEmpty();
-    }
-
     /** Returns for how long the oldest entry has waited, or 0. */
     long getAgeNs() {
         return savedTimesNs.isEmpty() ? 0 : matcherNowNs - savedTimesNs.peekLong();
