@@ -82,3 +82,16 @@ before and 0.4-0.65 ms after. It is on only where each replica can have a second
 The first version let the event loop read the engine while it was ahead of the applied entries, and corrected the report number
 in a session's status. The simulator failed 4 of 1,500 seeds, because the session's mark was ahead too. Now every reader drains the
 pipeline first, and the engine throws if one forgets.
+
+## Release 0.4.0
+
+One session at 1.5 million messages/s, on 32 EPYC cores. Times are p50 / p99 in ms. Our figures are single unchecked runs of 9 s with temporary counters, and Aeron Cluster's three runs of 7 s on another host, so they compare only roughly.
+
+| | wex, 10 cores | Busy, % | Aeron Cluster's echo, 20 to 22 cores |
+|---|---|---|---|
+| Synced | 1.7 / 6.2 | 0.53 | 172 / 338, 1.3 / 2.6, 1.5 / 5.0 |
+| Unsynced | 0.87 / 4.9 | 0.39 | 0.095 / 0.22, 0.086 / 0.25, 0.099 / 0.22 |
+
+Of our refusals, the primary made 13% synced and 5% unsynced, and the one gateway the rest. The primary's loop was 80 and 91% busy, with matching on its second thread. Six checked runs of `benchmarks/partition`, alternated with
+Aeron's, were stopped after 75 s without a result: the check of one session's 12 million requests alone takes about a minute. One checked run on 16 CPUs of a loaded Xeon was clean, but its
+generator's thread fell behind by 0.5 s, and 11% were refused.

@@ -41,7 +41,7 @@ The figures are the added delay of acknowledgements at p99, in ms, and the last 
 | The age | 4.8 | 8.6 | 9.5 | 6.7 | 1.9 |
 | The prediction, less what the matcher has fallen short of its recent rate, which is the backlog of any pause | 4.8 | 6.5 | 4.9 | 6.7 | 0.1 |
 
-The first refuses the backlog of pauses. The second does not (single runs differ by that much), but needs 2 ms of backlog to learn the cost, and by then the late orders are in the journal. Neither was kept.
+The first refuses the backlog of pauses. The second does not (single runs differ by that much), but needs 2 ms of backlog to learn the cost, and by then the late orders are in the journal. Neither was kept; the second is in the commit "Try admission by the matcher's predicted wait".
 A prediction goes only to the gateways' windows, where it took 0.3 to 0.7 ms off that start at loads of 1.8 to 2.3 and 10, and nothing at 3.
 
 ## The cost of sequencing
