@@ -77,7 +77,7 @@ With 6,000 subscribers behind three tiers, an edge relay replaced a frozen paren
 | Edge relays | 2.7 of 4 cores; no full collection after the warm-up; 1.9 acknowledgements per ten datagrams; 0.02-0.5% of the datagrams lost, and over 0.9% on two relays |
 
 The tail now follows single machines. For the last 30 s one first-tier relay had iterations of up to 50 ms, and the books of all edge relays below it were about 100 ms old at p99, while its sibling's were 30.
-A child leaves a parent only once that is a second late. **The next change should be a `LeadMeter` for relays,** which needs a second, idle link that reports its parent's confirmed time.
+A child leaves a parent only once that is a second late. A `LeadMeter` for relays would shorten that, but needs a second, idle link that reports its parent's confirmed time.
 
 A model of a reader that takes 500 bytes every 100 ms, with the real `CreditWindow` and `ReadRatePacer`, reproduces the slow readers' tail. These are catch-up times in ms, without the books' age, as p99 / p99.9 / maximum:
 
@@ -89,6 +89,45 @@ A model of a reader that takes 500 bytes every 100 ms, with the real `CreditWind
 
 Longer pacing, a margin that grows more slowly or stops at 20%, a negative margin after a backlog, a smaller round, more pings and a longer average each left the p99.9 of the last row between 684 and 755. None was kept.
 A lost datagram costs such a reader a whole pass over its books, so the lever is their size.
+
+## Who was late in that run
+
+Two kinds of subscriber missed the second, and the model above had neither cause. A slow parent cost 100 ms, and made nobody late.
+The real client and relay in the simulator showed both, with 60 subscribers, 0.3% loss and the generator's reads of 500 bytes every 100 ms. Each row is one run.
+
+**Slow readers.** In every load process some were handed books that were about 800 ms old, which is a queue and not a loss. With ten books of about 105 bytes, in ms:
+
+| Version | Staleness p99 / p99.9 / p99.99 / maximum | Oldest book | Datagrams, acknowledgements per second |
+|---|---|---|---|
+| Before | 632 / 747 / 857 / 936 | 613 | 14.0, 5.6 |
+| A paced reader's tail probes wait for its next round | 516 / 776 / 995 / 1,092 | 957 | 10.0, 3.3 |
+| **And pacing lasts while it withholds books** | 502 / 599 / 679 / 805 | 532 | 10.0, 3.3 |
+| The same, with another seed | 502 / 604 / 723 / 798 | 505 | 9.9, 3.3 |
+
+One loss had started 30 s of tail probes, which a reader that acknowledges late got between most rounds. And pacing ended after 2 s of prompt pongs, which good pacing itself produces. The window then let 900 ms of books queue up.
+
+**Subscribers of a relay that lost half of its CPU time.** Three edge relays did, for 3 to 30 s. Their input rose from 30,000 to 65,000-99,000 packets/s while their output halved: a silent subscriber sent twelve requests for a reply
+in half a second, and the replies had no books. Acknowledgements waited behind the requests, so credit ran out, which made more subscribers silent.
+
+The simulated relay needs 2.5 or 3 intervals per round, counting pauses of up to 120 or 250 ms. Its reads and rounds per iteration were scaled to 60 subscribers. Its packets take 300 or 100 ms, and in the second case a tenth of
+the acknowledgements is lost. These are the stalled subscribers' longest catch-up and the healthy ones' longest staleness, in ms:
+
+| Requests, in ms after the first | First case | Second case |
+|---|---|---|
+| Before: 0, 25, 50, 75, then every 50 | 1,942, 2,557 | 1,322, 1,684 |
+| The same, and a reply has the books of a late round | 1,942, 2,252 | 1,322, 1,514 |
+| 0, 25, 75, 175, 375 | 1,434, 1,708 | 1,225, 1,387 |
+| Every 400, which would not repair a loss in time | 504, 1,140 | 612, 914 |
+| **0, 50, 150, 350, and at least the announced extra interval apart** | 679, 1,208 | 913, 1,388 |
+| The same with the TCP ping at the third request, which is too late to keep a relay whose UDP is blocked | 937, 1,114 | 758, 1,113 |
+
+None of this has run on separate machines yet.
+
+## An edge relay's power loss at full size
+
+Before those changes, the three load processes on the lost relay had a staleness of up to 12.6 s, and catch-up times of 1.2 to 1.7 s. They shared two hosts, whose four cores were saturated from the fault to the end of the run:
+with subscribers on 23 relays instead of one, a host sent 50,000 packets/s instead of 22,000. The generator's threads left sockets unread for 20 s of those 36.
+A simulated client host at 50 to 70% of its CPU had a longest staleness of 0.9 to 1.2 s, and no repeated failover. So the hosts are the likely cause, which is not proven.
 
 ## What stands in the way
 

@@ -82,6 +82,55 @@ class DatagramFeedTest {
         assertThat(subscriber.updateCount - updateCount).isGreaterThanOrEqualTo(99);
     }
 
+    @Test
+    void shouldSendAPacedReaderNoTailProbesBetweenItsRoundsAfterALoss() {
+        VerifyingSubscriber subscriber = subscribeWithDatagrams(10, 100);
+        subscriber.process.setReadCostNsPerByte(200_000);
+        feed.tradeFor(3_000);
+        network.getLink(RELAY, SUBSCRIBER).setDatagramsBlocked(true);
+        feed.tradeFor(100);
+        network.heal();
+        feed.tradeFor(1_000);
+        datagrams.clear();
+
+        feed.tradeFor(5_000);
+
+        assertThat(getDatagramsFrom(RELAY)).hasSizeLessThanOrEqualTo(55);
+    }
+
+    @Test
+    void shouldBackOffTheRequestsToASilentRelay() {
+        subscribeWithDatagrams(1, 100);
+        feed.tradeFor(1_000);
+        Stream.of(RELAY, "relay-1-1").forEach(name -> feed.getProcess(name).pause());
+        feed.runFor(10);
+        datagrams.clear();
+
+        feed.runFor(900);
+
+        assertThat(getDatagramsFrom(SUBSCRIBER)).hasSize(4);
+    }
+
+    @Test
+    void shouldReplyWithTheBooksOfALateRound() {
+        VerifyingSubscriber subscriber = subscribeWithDatagrams(1, 100);
+        feed.tradeFor(1_000);
+        int updateCount = subscriber.updateCount;
+        while (subscriber.updateCount == updateCount) {
+            feed.tradeFor(1);
+        }
+        feed.tradeFor(50);
+        feed.getProcess(RELAY).pause();
+        feed.runFor(270);
+        datagrams.clear();
+
+        feed.getProcess(RELAY).resume();
+        feed.runFor(5);
+
+        assertThat(getDatagramsFrom(RELAY)).hasSize(1);
+        feed.waitUntil(subscriber::isCurrent);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {80, 200})
     void shouldKeepUpAfterLateAcknowledgementsInAQuietMarket(int delayMs) {

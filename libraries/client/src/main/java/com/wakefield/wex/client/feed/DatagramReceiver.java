@@ -27,19 +27,17 @@ import com.wakefield.wex.transport.datagram.DatagramSocket;
  * have no effect, and a reordering is a loss.
  *
  * <p>Before a silence reaches the failover timeout, it requests replies over UDP and then over TCP. An answer over UDP
- * means that datagrams were lost, one over TCP alone that UDP is blocked, and none that the server has failed.
+ * means that datagrams were lost, one over TCP alone that UDP is blocked, and none that the server has failed. The
+ * requests back off, because all subscribers of an overloaded server send them; see journal/fan-out-at-full-size.md.
  */
 final class DatagramReceiver {
-    /** The delay between the requests for a reply is the silence timeout divided by this. */
-    private static final int REQUESTS_PER_TIMEOUT = 16;
+    /** The first request precedes the silence timeout by this fraction of it, and is later than any heartbeat. */
+    private static final int FIRST_REQUEST_DIVISOR = 4;
 
-    /** This many requests precede the silence timeout. The first is later than any heartbeat. */
-    private static final int EARLY_REQUEST_COUNT = 4;
+    /** The delay between requests doubles this many times, up to the silence timeout. */
+    private static final int MAX_DOUBLING_COUNT = 3;
 
-    private static final int REQUESTS_BEFORE_TCP_PING = 2;
-
-    /** Later requests are one timeout apart. */
-    private static final int MAX_FAST_REQUEST_COUNT = 12;
+    private static final int REQUESTS_BEFORE_TCP_PING = 1;
 
     /** UDP counts as blocked after this many unanswered requests to a server that has answered over TCP. */
     private static final int REQUESTS_BEFORE_FALLBACK = 5;
@@ -65,7 +63,8 @@ final class DatagramReceiver {
 
         int getBookCount();
 
-        long getSilenceTimeoutNs();
+        /** Returns how much longer the server may be silent, because it has announced a longer interval. */
+        long getSilenceExtensionNs();
 
         boolean isReadEnabled();
     }
@@ -86,7 +85,7 @@ final class DatagramReceiver {
     private final DatagramSocket socket;
     private final long sessionId;
     private final DatagramKey key;
-    private final long requestIntervalNs;
+    private final long silenceTimeoutNs;
     private final Timer ackTimer;
     private final Timer silenceTimer;
     private long highestSequence;
@@ -121,7 +120,7 @@ final class DatagramReceiver {
         byte[] serverNonce = new byte[DatagramOfferDecoder.serverNonceLength()];
         offer.getServerNonce(serverNonce, 0, serverNonce.length);
         this.key = scratch.output.deriveKey(options.credentials().password(), serverNonce, clientNonce);
-        this.requestIntervalNs = options.failover().silenceTimeoutNs() / REQUESTS_PER_TIMEOUT;
+        this.silenceTimeoutNs = options.failover().silenceTimeoutNs();
         this.ackTimer = loop.createTimer(() -> sendAck(false));
         this.silenceTimer = loop.createTimer(this::checkSilence);
         socket.setReadHandler(this::tryReadChallenge);
@@ -248,7 +247,8 @@ final class DatagramReceiver {
     }
 
     private long getTimeUntilFirstRequestNs() {
-        return lastInputNs + handler.getSilenceTimeoutNs() - EARLY_REQUEST_COUNT * requestIntervalNs - loop.getNowNs();
+        long deadlineNs = lastInputNs + silenceTimeoutNs + handler.getSilenceExtensionNs();
+        return deadlineNs - silenceTimeoutNs / FIRST_REQUEST_DIVISOR - loop.getNowNs();
     }
 
     private void checkSilence() {
@@ -276,12 +276,9 @@ final class DatagramReceiver {
             tcpPingNs = loop.getNowNs();
             connection.append(new FeedPingEncoder()).position(0);
         }
-        if (requestCount < EARLY_REQUEST_COUNT) {
-            silenceTimer.schedule(requestIntervalNs);
-        } else {
-            boolean isFast = requestCount < MAX_FAST_REQUEST_COUNT || hasTcpAnswer;
-            silenceTimer.schedule(requestIntervalNs * (isFast ? 2 : REQUESTS_PER_TIMEOUT));
-        }
+        int doublingCount = hasTcpAnswer ? 0 : Math.min(MAX_DOUBLING_COUNT, requestCount - 1);
+        long delayNs = silenceTimeoutNs >> (MAX_DOUBLING_COUNT - doublingCount);
+        silenceTimer.schedule(Math.max(delayNs, handler.getSilenceExtensionNs()));
     }
 
     /** Only the server has the key, so an authentic datagram that is malformed is its error. */

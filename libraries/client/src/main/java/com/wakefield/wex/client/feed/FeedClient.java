@@ -510,8 +510,8 @@ public final class FeedClient implements AutoCloseable {
         }
 
         @Override
-        public long getSilenceTimeoutNs() {
-            return options.failover().silenceTimeoutNs() + connector.getSilenceExtensionNs();
+        public long getSilenceExtensionNs() {
+            return connector.getSilenceExtensionNs();
         }
 
         @Override

@@ -100,8 +100,14 @@ public final class CreditWindow {
         activePacer = null;
     }
 
-    /** Adds the credit that a paced reader has earned by {@code nowNs}. */
+    /**
+     * Adds the credit that a paced reader has earned by {@code nowNs}. Pacing lasts while it withholds books, because
+     * the window alone would queue 900 ms of them.
+     */
     void advanceTo(long nowNs) {
+        if (isWaitingForPacer()) {
+            pacingEndNs = nowNs + PACING_DURATION_NS;
+        }
         if (nowNs >= pacingEndNs) {
             activePacer = null;
         } else if (activePacer != null) {

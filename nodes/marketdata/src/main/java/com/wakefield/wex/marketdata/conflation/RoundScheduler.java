@@ -116,6 +116,7 @@ final class RoundScheduler {
         private final Map<String, AccountGroup> accountsByUsername = new LinkedHashMap<>();
         private final Timer timer = loop.createTimer(this::onDue);
         private boolean hasNewRound;
+        private long timerDueNs;
 
         private Group(Schedule schedule) {
             this.schedule = schedule;
@@ -139,8 +140,10 @@ final class RoundScheduler {
 
         private void scheduleRound() {
             long intervalNs = Math.max(1, MILLISECONDS.toNanos(schedule.intervalMs()));
-            timer.schedule(
-                    intervalNs - Math.floorMod(loop.getNowNs() - MILLISECONDS.toNanos(schedule.phaseMs()), intervalNs));
+            long delayNs =
+                    intervalNs - Math.floorMod(loop.getNowNs() - MILLISECONDS.toNanos(schedule.phaseMs()), intervalNs);
+            timerDueNs = loop.getNowNs() + delayNs;
+            timer.schedule(delayNs);
         }
 
         private void onDue() {
@@ -186,6 +189,11 @@ final class RoundScheduler {
             if (sessions.isEmpty()) {
                 group.removeAccount(username);
             }
+        }
+
+        /** Returns whether the round is waiting behind other rounds, or its timer behind the event loop's input. */
+        boolean isLate() {
+            return isOverdue() || (group.timer.isScheduled() && loop.getNowNs() > group.timerDueNs);
         }
 
         /** Returns whether the round is waiting behind those of other groups. */

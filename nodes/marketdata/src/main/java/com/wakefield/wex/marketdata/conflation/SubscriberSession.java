@@ -205,9 +205,14 @@ public final class SubscriberSession {
         return window.hasCredit();
     }
 
+    /** Returns whether the books are sent at the measured read rate of a slow reader. */
+    public boolean isPaced() {
+        return window.isPaced();
+    }
+
     /** Runs the next round now if it is overdue, so that an overloaded node does not spend its writes on heartbeats. */
     public void runOverdueRound() {
-        if (roundGroup.isOverdue()) {
+        if (roundGroup.isLate()) {
             startRound();
             ranRoundEarly = true;
         }

@@ -246,11 +246,20 @@ public final class DatagramSession implements UpdateSink {
         subscriber.onPong(ack.position());
         if (ack.replyRequestedRaw() == BooleanType.TRUE.value() && loop.getNowNs() >= nextReplyNs) {
             nextReplyNs = loop.getNowNs() + MIN_REPLY_INTERVAL_NS;
-            frames.appendPong();
-            subscriber.sendPing();
-            sendHeartbeat();
+            sendReply();
         }
         return true;
+    }
+
+    /** An overloaded node gets a request from every subscriber, so replies without books would starve its rounds. */
+    private void sendReply() {
+        long replySequence = sequence;
+        frames.appendPong();
+        subscriber.sendPing();
+        subscriber.runOverdueRound();
+        if (sequence == replySequence) {
+            sendHeartbeat();
+        }
     }
 
     /** Returns how many of the last {@code datagramCount} datagrams were lost. */
@@ -299,9 +308,13 @@ public final class DatagramSession implements UpdateSink {
                 && sequence - lastBookSequence <= MAX_TAIL_PROBE_COUNT;
     }
 
-    /** The first probe after a regular round waits for the next round, which usually makes it unnecessary. */
+    /**
+     * The first probe after a regular round waits for the next round, which usually makes it unnecessary. So does each
+     * probe of a paced reader, which acknowledges late, and would spend a fifth of its read rate on probes.
+     */
     private long getTailProbeDelayNs() {
         boolean followsRound = !isRepairing && sequence == lastBookSequence + 1 && subscriber.hasCredit();
-        return MILLISECONDS.toNanos(TAIL_PROBE_DELAY_MS + (followsRound ? subscriber.getIntervalMs() : 0));
+        boolean awaitsRound = followsRound || subscriber.isPaced();
+        return MILLISECONDS.toNanos(TAIL_PROBE_DELAY_MS + (awaitsRound ? subscriber.getIntervalMs() : 0));
     }
 }
