@@ -567,7 +567,7 @@ A model that wrote none of these three changes read them.
 
 ## Inquiries, promotion and the faster order path
 
-An independent reading of every change to an existing test, the checker and the load generator after 3fda334c. No test was deleted or disabled, no planted bug was removed, and nothing had to be restored.
+An independent reading of the changes to existing fault and overload tests, the checker and the load generator from 3fda334c to 1f3a0e57. No test was deleted or disabled, no planted bug was removed, and nothing had to be restored.
 
 ### Weaker, and required
 
@@ -582,7 +582,7 @@ An independent reading of every change to an existing test, the checker and the 
 
 - `lagging_books` judges expiry when a thread stops reading. The condition is still `Book.isStale`'s, the comparison of sequences is the same, and `wex check` does not use it.
 - Deferred histories have the same blocks in the same order, and no latency or refusal is scored differently. **The surge's conditions differ:** beside a local cluster, the generator no longer competes with the journals for the disk at the peak. Its warm-up also covers resends.
-- `FeedVerifier` reuses a digest only within one state of the book. `RestoreScenario`'s comparison moved to `LedgerChecker`.
+- `FeedVerifier` reuses a digest only within one state of the book, and packs the same sequences. `CpuPlanTest` follows FIX gateways that no longer poll. `RestoreScenario`'s comparison moved to `LedgerChecker`.
 - `LongDayIT` repeats its load until it has the 500 trades that it asserts. The option that it dropped was the default.
 - Bug 21's expected failure passes with its workload and bound. Bug 455's has ten subscribers, and fails at the first move.
 - `SlowMachineTest` runs five times as long on equal machines, and allows half the time for a handover. `wex chaos random` has one more fault, so its seeds draw other runs.

@@ -251,7 +251,7 @@ Python clients written from the docs ran against real processes on a crowded hos
 
 Smaller finds that remain:
 
-- A break that a recovery voids is announced to FIX only by the News. Repeating the break makes the positions agree again.
+- A break that a recovery voids is announced to FIX only by the News. The operator has to repeat the break.
 - After a break, an open FIX order's OrderQty exceeds CumQty plus LeavesQty, as [decided](trade-breaks.md).
 - `promote` waited for its whole `--timeout` with one gateway drained, although the site was active after 2 s.
 - The count in the answer to a member-wide cancel has only the sender's own orders.
