@@ -87,6 +87,17 @@ Then 5 ms of idleness ended the overload, and the window doubled until the prima
 
 When an overload ends, the window refuses another 2 to 17 ms of traffic.
 
+Real processes, with nearly the final window: one partition, four gateways and 300 sessions on 16 CPUs, without feeds. Each row is one unchecked run of 5 or 6 s, while other work used the host.
+
+| Offered per second | Took effect | Cancels' p99, ms |
+|---|---|---|
+| 1.2 million | 1.00 million | 14 |
+| 3 million | 1.05 million | 46 |
+| 400,000, beside one session's flood of 1.5 million | All but 0.03% of the others' | 7 |
+| Half the surge, with 3% withheld | 0.035% busy | 12 |
+
+Before the window was steadied, the same cluster had accepted 1.08 of 1.1 million, and 1.24 of 2.5 million with a cancels' p99 of 280 ms. The host's speed varied too much to compare those with the table.
+
 ## The gateway's own code
 
 A request took 380 ns and its report 125 in a simulated gateway, and no method had a tenth of that. Patching the copy in the link's buffer instead of the window's, and checking the window once per read, gave 338.
