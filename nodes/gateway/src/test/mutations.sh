@@ -137,3 +137,6 @@ test=gateway.ResumeAfterRestoreTest#shouldPassOnNoReportOfAnotherHistoryBeforeTh
 test=gateway.SaturatedGatewayTest#shouldThrottleNoCancelAndNoOrderAfterTheOverload \
   define_mutation throttle-cancels OrderThrottle \
   '!isCancel &&' ''
+test=gateway.SlowMachineTest#shouldNotShareAGatewayForASmallGain \
+  define_mutation share-a-gateway-for-a-small-gain SessionBalancer \
+  'healthMeter.getLargeGainThresholdNs()' 'healthMeter.getMoveThresholdNs()'
