@@ -101,3 +101,8 @@ and a read per block starved replaying readers. The index is now in memory and w
 
 **This is not constant.** A snapshot holds every used ClOrdID, 91 bytes for each that has no counter, and a start reads it twice. Packing hexadecimal digits, and keeping the final status in the ID's record, would save about
 40% by calculation. Only IDs on disk behind a filter would remove the growth; that was not built. `wex cluster plan` bounds it instead, with a shard per 35 million daily requests.
+
+## On a quieter host
+
+`benchmarks/day-length 1 10` on 16 CPUs of their own, one run, in seconds after 1 and 10 million messages: a restarted replica 3.0 and 2.8, an emptied one 3.5 and 3.2, an emptied publisher 2.9 and 2.8, `close` 2.1 and 3.3,
+`recover-partition` 10.1 and 11.3, and a past day's reports 1.4 and 1.8. So the recovery's growth above was the host's noise.

@@ -90,3 +90,38 @@ After a gateway's failure, the busiest session had 13,000 and 23,000 requests to
 
 In simulated time at 200,000 messages/s, a session's cancels are answered 2 ms after its gateway's socket has closed, a partition resumes 3.5 ms after its primary's has, and a silent backup leaves a gap of 3.3 ms.
 So the rest is CPU time or the shared kernel, not round trips.
+
+## Measured with it
+
+Two faults per run, unchecked, from the load's history. A gap is the longest within 0.7 s of the fault, at 0.1 ms; late answers of the old primary can split one. The three series at half the surge had successive commits, and shared their disk with builds.
+
+| Fault | Half the surge on 16 CPUs, ms | The surge on 32 quiet cores, ms | Goal |
+|---|---|---|---|
+| `kill-primary`: gap | 10, 8, 6 | 2.2, 2.5; at most 7.6 and 3.3 in the whole run | 20 |
+| `kill-primary`: longest cancel | 45, 38, 29 | 51, 29 | |
+| `freeze-primary`: gap | 48, 58, 53 | 60, 45 | 60 |
+| `kill-backup`: gap | 0.9, 1.6, 5.4 | 0.7, 0.4 | 10 |
+| `kill-gateway`: longest cancel | 29, 51; 24, 28; 50, 29 | 79, 93, 70, 57 | 40 |
+| `freeze-gateway`: longest cancel | 130, 119, 197 | 136, 156 | 150 |
+
+An earlier series at the surge, on a host that withheld 1.6 to 4.7 cores, had gaps of 11 and 113 ms for a killed primary, 43 and 116 for a frozen one, and cancels of 80 to 543 ms. Its runs refused 1 to 68%, much of it before their faults.
+
+**What stands in the way.** In the surge, the 94 sessions of a killed gateway had their streams open again after 47 to 67 ms. A login takes three round trips through loops whose ordinary longest cancel is 12 to 15 ms, and the remaining gateways gain a fifth more load.
+The warm-up also reaches only 67,000 to 164,000 of its 500,000 reports when all nodes start on one machine. Journaling the login without the first status, and sending cancels behind it, would save two of those round trips.
+
+**Open.** In all three runs at half the surge that froze a primary and then killed one of four gateways, cancels later waited 0.3 to 0.7 s. In the two that were examined, one gateway's sessions stalled for 35 ms about 1.6 s after the kill, and its busiest then stayed behind until the load eased. The cause is unknown.
+
+## Ten thousand sessions
+
+150,000 messages/s on two partitions, one run each. All sessions had logged in 5.7 to 6.4 s after the generator's start, against 4.1 to 4.3 s for 600.
+
+| Host | Gateways | Busy, % | p99 of a second without refusals, ms |
+|---|---|---|---|
+| 16 shared CPUs | 2 | 2.9; 2.1 and 1.1 after the time slices for writes | 6-8; 12-31 |
+| The same with ZGC | 2 | 5.9 | 31-36 |
+| 32 contended cores | 2 | 16; 28 with ZGC | none |
+| 32 quiet cores | 4 | 0.52 | 5-38 |
+| 600 sessions, on the first and the third | 2 | 0; 0.05 | 4-10, once 23 |
+
+The goal of 0.1% is not met. Two gateways' loops are 89% busy, two thirds of it in the kernel. And a session is about 130 small objects, so the young collection after the logins takes 70 to 170 ms in a gateway, and 46 to 59 ms in a replica, which can cause an election.
+A larger initial heap removed a gateway's full collection of 170 ms, by calculation, and the check of members' memory, which took 2 ms four times a second, now runs in steps.

@@ -68,3 +68,13 @@ At 1.5 million messages/s on 32 cores (one run each, unchecked), the handover ca
 and the others of that series on a quiet host 6 to 10%, as much before their faults as after, so they do not show the fault's own share.
 
 Part of the gain over 21% and 13% is that of the [two order limits](two-order-limits.md).
+
+With the rules for small differences, at 500,000 messages/s for 24 s on 16 CPUs, with a slow primary and then a slow gateway (unchecked, one run each):
+
+| | Handover after | Sessions sent after | Refused within 0.7 s: primary, gateway | Whole run |
+|---|---|---|---|---|
+| Eight samples | 0.48 s | 0.48 s | 23,037, 19,734 | 1.0% busy |
+| Four samples | 0.20 s | 0.24 s | 3,704, 7,647 | 0.20% busy; p99 15 ms, against about 6 in a second without a fault |
+
+`wex chaos --scenario slow-links` at 40,000 messages/s on a quiet machine delays all of a node's output to other nodes by 20 ms, through the proxy. It checked clean. A second's p99 was 1.1 to 1.8 ms before.
+With the primary delayed, 2,058 orders were refused in the first second, and the next four had 1.7 to 3.2 ms. With a gateway delayed, none was refused; the first second had 21 ms, and the next four 1.3 to 1.4.
