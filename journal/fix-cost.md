@@ -19,7 +19,7 @@ The guess was that socket calls still dominated, as in [fix-load](fix-load.md). 
 | The same | State after that replay, MiB | 171 | 148 | |
 | Writes to members follow the [flush policy](flush-policy.md) | The primary's writes per second at 40,000/s | 55,000 | 29,000 | Kept |
 | FIX gateways block when idle, and are not pinned | Cores of 12 backups at 150,000/s, EPYC, with the changes above | 13.0 | 6.8, 7.0 | Kept |
-| The primary no longer [polls its backups](fix-load.md#the-busiest-shard-alone) | Unsynced at 20,000/s, six runs each, in alternating threes: its cores; p50 in ms | 0.89-0.94; 0.4-1.6 | 0.79-0.86; 0.5-1.1 | Kept |
+| The primary no longer [polls its backups](fix-load.md#the-busiest-shard-alone) | Unsynced at 20,000/s, six runs each, in alternating threes: its cores; p50 in ms | 0.89-0.94; 0.4-1.6 | 0.82-0.86; 0.5-1.1 | Kept |
 
 ## Result
 
