@@ -355,5 +355,6 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [455](455-tcp-subscribers-reconnect-under-loss.md) | open | Packet loss makes TCP subscribers reconnect |
 | [460](460-replace-reopens-broken-shares.md) | fixed | A replace after a trade break opens the broken shares again |
 | [475](475-failover-ends-the-first-pre-open.md) | fixed | A failover ends the pre-open of a cluster's first day |
+| [494](494-fix-pause-after-read.md) | fixed | A pause after a read hides the age of FIX orders |
 | [525](525-fix-orders-kept-behind-void-reports.md) | fixed | A promotion keeps FIX orders that their session calls closed |
 | [526](526-find-order-shows-a-void-fill.md) | fixed | `find-order` shows a FIX order's void fill as valid |

@@ -124,14 +124,16 @@ final class FixTransport implements ByteConnection.Handler {
 
     @Override
     public int getMaxReadLength() {
+        loop.refreshTime();
         return quota == null ? INPUT_CAPACITY : quota.getMaxReadLength(hasBacklog());
     }
 
     @Override
     public void onInput(ByteBuffer input) {
-        loop.refreshTime();
+        // The socket counts as empty from before the read, because the thread may have been paused since.
         arrivalEstimator.onRead(input.limit(), connection.wasReadFull());
         arrivalEstimator.onReadEnd(socket);
+        loop.refreshTime();
         if (quota != null) {
             quota.onRead(input.limit());
         }

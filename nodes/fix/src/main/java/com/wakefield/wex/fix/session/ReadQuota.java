@@ -43,13 +43,12 @@ final class ReadQuota {
         recentLength += length;
     }
 
-    /** Call this before each read. */
+    /** Call this before each read, after {@link EventLoop#refreshTime}. */
     int getMaxReadLength(boolean hasBacklog) {
-        long nowNs = loop.refreshTime();
         if (loop.getEarliestArrivalNs() != iterationArrivalNs) {
             iterationArrivalNs = loop.getEarliestArrivalNs();
             // The first input of an iteration may have waited for as long as the previous iteration took.
-            recentDurationNs = DECAY_FACTOR * recentDurationNs + Math.max(1, nowNs - iterationArrivalNs);
+            recentDurationNs = DECAY_FACTOR * recentDurationNs + Math.max(1, loop.getNowNs() - iterationArrivalNs);
             recentLength *= DECAY_FACTOR;
         }
         long sliceNs = hasBacklog ? BACKLOG_SLICE_NS : BURST_SLICE_NS;

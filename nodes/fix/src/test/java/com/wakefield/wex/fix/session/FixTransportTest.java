@@ -1,5 +1,6 @@
 package com.wakefield.wex.fix.session;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -64,6 +66,18 @@ class FixTransportTest {
         }
     }
 
+    @Test
+    void shouldDateInputFromBeforeAPauseThatFollowedThePreviousRead() {
+        PausingSocket socket = new PausingSocket();
+        new FixTransport(loop, socket, arrivalEstimator, null, handler);
+
+        requireNonNull(socket.socketHandler).onReadable();
+        long pauseStartNs = socket.readEndNs;
+        socket.socketHandler.onReadable();
+
+        assertThat(arrivalEstimator.getArrivalNs()).isLessThanOrEqualTo(pauseStartNs);
+    }
+
     /** Also gets past a socket's first two reads, which the network defers to an iteration that does not wait. */
     private Socket connectMember() throws IOException {
         Endpoint endpoint = loop.getNetwork()
@@ -83,6 +97,38 @@ class FixTransportTest {
         while (!condition.getAsBoolean() && !Thread.currentThread().isInterrupted()) {
             loop.runOnce(SECONDS.toNanos(1));
         }
+    }
+
+    /** The thread is paused just after each read of one byte. */
+    private final class PausingSocket implements com.wakefield.wex.transport.Socket {
+        @Nullable
+        Handler socketHandler;
+
+        long readEndNs;
+
+        @Override
+        public void setHandler(Handler newHandler) {
+            socketHandler = newHandler;
+        }
+
+        @Override
+        public void setInterest(boolean readable, boolean writable) {}
+
+        @Override
+        public int read(ByteBuffer destination) {
+            destination.put((byte) 0);
+            readEndNs = loop.getClock().getMonotonicNs();
+            loop.getClock().sleepUntil(readEndNs + MILLISECONDS.toNanos(2));
+            return 1;
+        }
+
+        @Override
+        public int write(ByteBuffer source) {
+            return 0;
+        }
+
+        @Override
+        public void close() {}
     }
 
     private final class RecordingHandler implements ByteConnection.Handler {
