@@ -34,6 +34,8 @@ EPYC, 200 sessions at 150,000/s, 6 shards, one run each. All "after" runs had a 
 | After, unsynced, the best and the worst of four | 144,700, 123,700 | 1.8, 2.8 | 2.4, 10 | 13.2, 14.0 | 11,000, 8,800 |
 | After, one shard with 100 sessions at 45,000/s (p99 20 ms) | 44,800 | 5.5 | 0.5 | 2.8 | 15,800 |
 
+After that fix, three shards on the Xeon at 60,000/s acknowledged 40,200 and 51,700, and the old code 47,700 in a run between them, which shows nothing. The second run found [bug 494](bugs/494-fix-pause-after-read.md).
+
 ## What stands in the way
 
 - **The p99.** A request waits for three syncs in sequence, two in the shard and one in its partition. A shard's sync alone had a median of 1.7 ms with 18 nodes on one disk, and QuickFIX/J's whole p99 is 2.0 ms.
