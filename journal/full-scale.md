@@ -77,3 +77,11 @@ That replica had handed its role over before. The lost primary did not restart, 
 |---|---|---|---|
 | 6a3cab7f, with 20,800 subscribers | 2.4, 1.8 | 17, 14 | 151, 56 |
 | d7052dd, between those runs, without subscribers | 3.9 | 15 | 80 |
+
+| The same on 16 quieter machines, 25 s, no subscribers | Busy, % | Of the host with the largest session; of the others | p50, ms | Cancels' p99, ms |
+|---|---|---|---|---|
+| 1f3a0e57f, with [two later reverted changes](pause-backlogs.md) that lower the refusals | 2.2, 4.1 | 6.9, 1.8; 0.08 to 0.66, but 15 on a host that lost 2.5 cores | 14, 15 | 30, 1,140 |
+| d7052dd, between those runs | 0.33 | 0.47; 0.07 to 0.49 | 13 | 27 |
+
+**So on quiet small machines the order path is worse than the last release's.** Waits in gateways' sockets are 60% of the counted refusals, and the largest session's host has most of them in the first run.
+The probable cause, not yet traced: that session's socket is never seen empty, so its batches are dated from long before they arrived.

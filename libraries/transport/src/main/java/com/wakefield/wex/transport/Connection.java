@@ -251,11 +251,6 @@ public final class Connection {
         return input.getArrivalNs();
     }
 
-    /** Returns until when the pending output is held back to save packets. */
-    public long computeFlushTimeNs() {
-        return output.computeFlushTimeNs();
-    }
-
     /** See {@link ArrivalEstimator#getQueueStartNs}. */
     public long getQueueStartNs() {
         return input.getQueueStartNs();

@@ -101,7 +101,6 @@ public final class GatewayNode implements ManagedNode, Acceptor {
                 refusalLog);
         this.peers = new GatewayPeers(loop, config, node, partitions);
         new IsolationDetector(loop, partitions, peers, connections.getMover()).start();
-        loop.getRunningClock().enableShortPauseDetection();
         loop.enablePauseDetection(() -> connections.getCount() > 0);
         this.drain = new ClientDrain(loop);
         this.balancer = new SessionBalancer(loop, config, node, new BalancedGateway(), moveLog);

@@ -61,7 +61,6 @@ final class LinkServer implements Acceptor {
         this.loginFilter = new LoginFilter(replica, disconnectMonitor);
         this.gatewayRoutes = new GatewayRoutes(loop, replica, disconnectMonitor);
         gatewayRoutes.applyConfig(config);
-        loop.getRunningClock().enableShortPauseDetection();
         // A pause during a longer sleep would count as a wait of the orders in the sockets and in the backlog.
         loop.enablePauseDetection(() -> forwarderCount > 0 || disconnectMonitor.hasLogins());
         this.subscriptions = new ReportSubscriptions(replica, new MatchTimer(loop));

@@ -175,7 +175,7 @@ public final class ConnectionOutput {
     }
 
     /** Returns when the scheduler calls {@link #runScheduledFlush}, which is at once if that would write nothing. */
-    public long computeFlushTimeNs() {
+    long computeFlushTimeNs() {
         boolean writesNothing = bytesSinceLastWrite == 0 || blocked || closed;
         if (writesNothing || bytesSinceLastWrite >= FULL_BATCH_LENGTH || lastWriteNs == IMMEDIATELY) {
             return IMMEDIATELY;

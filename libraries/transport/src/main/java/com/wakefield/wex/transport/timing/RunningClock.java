@@ -1,6 +1,5 @@
 package com.wakefield.wex.transport.timing;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
@@ -12,18 +11,10 @@ public final class RunningClock {
     public static final long MAX_STEP_NS = MILLISECONDS.toNanos(1);
 
     /** Each pause follows a full step, so a wait that spans more of them is far past the queue limit. */
-    private static final int HISTORY_LENGTH = 32;
-
-    /** Several times a socket call, or 4 KiB of messages. */
-    private static final long SHORT_STEP_NS = MICROSECONDS.toNanos(250);
-
-    /** Each pause doubles the limit, so it rises if over 2% of the steps exceed it. So many are work, not pauses. */
-    private static final int LIMIT_DECREASE_DIVISOR = 64;
+    private static final int HISTORY_LENGTH = 16;
 
     private final long[] pauseStartsNs = new long[HISTORY_LENGTH];
     private final long[] pauseEndsNs = new long[HISTORY_LENGTH];
-    private long minStepLimitNs = MAX_STEP_NS;
-    private long stepLimitNs = MAX_STEP_NS;
     private long pauseCount;
     private long lastPauseEndNs = Long.MIN_VALUE;
     private long pausedNs;
@@ -34,11 +25,6 @@ public final class RunningClock {
         this.monotonicNs = monotonicNs;
     }
 
-    /** Lets the limit of a step fall below {@link #MAX_STEP_NS}. Other processes preempt a loop for less than that. */
-    public void enableShortPauseDetection() {
-        minStepLimitNs = SHORT_STEP_NS;
-    }
-
     /** The current step includes {@code durationNs} in which the loop had no work. */
     public void addSleepTime(long durationNs) {
         sleptNs += durationNs;
@@ -46,16 +32,13 @@ public final class RunningClock {
 
     /** Ends the current step at the monotonic time {@code nowNs}. */
     public void advanceTo(long nowNs) {
-        long pauseStartNs = monotonicNs + sleptNs + stepLimitNs;
+        long pauseStartNs = monotonicNs + sleptNs + MAX_STEP_NS;
         if (nowNs > pauseStartNs) {
             int index = (int) (pauseCount++ % HISTORY_LENGTH);
             pauseStartsNs[index] = pauseStartNs;
             pauseEndsNs[index] = nowNs;
             lastPauseEndNs = nowNs;
             pausedNs += nowNs - pauseStartNs;
-            stepLimitNs = Math.min(MAX_STEP_NS, 2 * stepLimitNs);
-        } else {
-            stepLimitNs = Math.max(minStepLimitNs, stepLimitNs - stepLimitNs / LIMIT_DECREASE_DIVISOR);
         }
         monotonicNs = nowNs;
         sleptNs = 0;

@@ -33,23 +33,6 @@ class RunningClockTest {
     }
 
     @Test
-    void shouldDetectRareShortPausesButCountTheStepsOfASlowCpu() {
-        clock.enableShortPauseDetection();
-        for (int step = 0; step < 100; step++) {
-            clock.advanceTo(0);
-        }
-
-        clock.advanceTo(MILLISECOND_NS);
-        assertThat(clock.getNowNs()).isEqualTo(MILLISECOND_NS / 4);
-
-        for (int step = 2; step <= 100; step++) {
-            clock.advanceTo(step * MILLISECOND_NS);
-            clock.advanceTo(step * MILLISECOND_NS);
-        }
-        assertThat(clock.getNowNs()).isGreaterThan(97 * MILLISECOND_NS);
-    }
-
-    @Test
     void shouldCountSleepButNotThePauseAfterIt() {
         clock.addSleepTime(10 * MILLISECOND_NS);
         clock.advanceTo(30 * MILLISECOND_NS);
