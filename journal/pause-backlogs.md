@@ -60,7 +60,7 @@ A fixed limit of 0.25 ms took the steps of a slow CPU for pauses, and hid its qu
 **Both changes are reverted;** 57702d6f7 has them. They leave a node's own waits out of the queue limit: its hold on a link, and any rare step of real work over 0.25 ms. With them, small machines
 [still refused 2 to 4%](full-scale.md#after-the-first-changes).
 
-**This has not been measured on those machines**, and the simulation has none of their refusals in gateways' sockets, which were 22%. While a busy session's socket is never empty, its orders are dated from their send time,
+The simulation has none of those machines' refusals in gateways' sockets, which were 22%. While a busy session's socket is never empty, its orders are dated from their send time,
 which includes the member's flush interval and jitter. Recording the socket's unread length at the end of each slice would date them exactly.
 
 ## The window
