@@ -60,7 +60,6 @@ final class LogMaintainer {
                 storage.getJournal().getEndPosition() + storage.getOutputLog().getEndPosition());
         boolean surging = surgeDetector.isSurging(nowNs);
         storage.getJournal().setSurging(surging);
-        storage.getSnapshotter().setSurging(surging);
         journalCompressor.poll(nowNs, journalRepairer.getIntactPosition(storage.getRestoredPosition()), surging);
         outputCompressor.poll(nowNs, outputRepairer.getIntactPosition(storage.getRestoredOutputPosition()), surging);
         boolean catchingUp =

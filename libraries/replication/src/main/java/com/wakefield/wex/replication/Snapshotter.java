@@ -1,6 +1,5 @@
 package com.wakefield.wex.replication;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.protocol.LogRecord;
@@ -11,10 +10,8 @@ import com.wakefield.wex.replication.log.OutputLog;
 import com.wakefield.wex.replication.log.SegmentFiles;
 import com.wakefield.wex.transport.BackgroundFailures;
 import com.wakefield.wex.transport.BackgroundFailures.Job;
-import com.wakefield.wex.transport.Clock;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,27 +19,17 @@ import org.slf4j.LoggerFactory;
 /**
  * Takes snapshots without touching the live state machine. A background thread loads the previous snapshot into a
  * second instance, replays the journal from disk and saves the result, so the event loop never pauses.
- *
- * <p>In a surge, the replay runs only a quarter faster than the journal grows, so it still ends before the next
- * snapshot is due. See journal/disk-bottleneck.md.
  */
 final class Snapshotter<S extends StateMachine> {
     private static final Logger LOG = LoggerFactory.getLogger(Snapshotter.class);
     private static final long RETRY_DELAY_NS = SECONDS.toNanos(1);
-    private static final int REPLAY_BATCH_LENGTH = 16 * 1024;
-    private static final long REPLAY_PAUSE_NS = MILLISECONDS.toNanos(1);
 
     private final EventLoop loop;
-    private final Clock clock;
     private final Worker worker;
     private final SnapshotStore<S> store;
     private final Journal journal;
     private final OutputLog outputLog;
     private final long intervalBytes;
-
-    /** The journal's end position during a surge, and otherwise {@code Long.MAX_VALUE}. */
-    private final AtomicLong surgeEndPosition = new AtomicLong(Long.MAX_VALUE);
-
     private @Nullable Target target;
     private long newestPosition;
     private long nextStartNs;
@@ -53,7 +40,6 @@ final class Snapshotter<S extends StateMachine> {
 
     Snapshotter(EventLoop loop, SnapshotStore<S> store, Journal journal, OutputLog outputLog, ReplicaOptions options) {
         this.loop = loop;
-        this.clock = loop.getClock();
         this.worker = loop.createWorker("snapshotter");
         this.store = store;
         this.journal = journal;
@@ -68,10 +54,6 @@ final class Snapshotter<S extends StateMachine> {
 
     void onSnapshotStored(long position) {
         newestPosition = Math.max(newestPosition, position);
-    }
-
-    void setSurging(boolean surging) {
-        surgeEndPosition.setRelease(surging ? journal.getEndPosition() : Long.MAX_VALUE);
     }
 
     /** Deletes the damaged snapshots before the newest, in the background. */
@@ -144,13 +126,6 @@ final class Snapshotter<S extends StateMachine> {
         }
     }
 
-    private void paceReplay(long replayedLength, Target dueTarget) {
-        long appendedLength = surgeEndPosition.get() - dueTarget.position();
-        if (replayedLength / 5 * 4 > appendedLength) {
-            clock.sleepUntil(clock.getMonotonicNs() + REPLAY_PAUSE_NS);
-        }
-    }
-
     /** Returns the position that the replay reached, which is short of the target after damage or a stop. */
     private long takeSnapshot(Target dueTarget) {
         Snapshot<S> previous = store.loadNewest();
@@ -162,12 +137,7 @@ final class Snapshotter<S extends StateMachine> {
                 return startPosition;
             }
             JournalReader reader = new JournalReader(journalFiles, previous.journalIndex());
-            long batchEndPosition = startPosition + REPLAY_BATCH_LENGTH;
             while (reader.getPosition() < dueTarget.position()) {
-                if (reader.getPosition() >= batchEndPosition) {
-                    batchEndPosition = reader.getPosition() + REPLAY_BATCH_LENGTH;
-                    paceReplay(reader.getPosition() - startPosition, dueTarget);
-                }
                 LogRecord entry = reader.readEntry();
                 if (entry == null || stopped) {
                     return entry == null ? reader.getPosition() : entry.getPosition();
