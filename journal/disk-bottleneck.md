@@ -87,3 +87,26 @@ The default cluster after these changes, unchecked, with 379 MB/s written. Times
 - **Applying costs 600 to 690 ns per order in the running cluster,** against the floor's assumed 400. Backups are 75% busy, and primaries and gateways over 95%, so each iteration is long and a backlog drains slowly.
 - **A long peak is not flat.** In 50 s of peak, the p50 was 4.0 to 4.9 ms until the first snapshots began, after about 20 s. The next 12 s refused 12 and 31%, and the rest 0.1 to 1.2%, at 5.6 to 7.5 ms. Snapshots replay the journal, on 1.4 cores and from the same disk,
   and the host may have begun to throttle it. Deferring them would lengthen a restart by a quarter of the peak's duration. A snapshot of a backup's live state would avoid the replay.
+
+## Snapshots in a long peak
+
+`benchmarks/surge-costs 1500000 50`, unchecked. The peak lasts from 10 to 45 s. The gateways' refusals and the machine's disk traffic were sampled every 3 s. The first four runs shared a machine, and the last two another.
+*Paced* is the commit "Pace a snapshot's replay to the journal's growth in a surge": the replay runs at 1.25 times the journal's growth. *None* sets `snapshot_interval_bytes` to 100 GB.
+
+| Snapshots | Steal | p50 / p99, ms | Busy, % | Thousands refused per second, in the four samples from 32 to 44 s | MB/s written in them | Snapshotters' cores, mean of the peak |
+|---|---|---|---|---|---|---|
+| Default | 0.42 | 4.2 / infinite | 2.8 | 0, 43, 150, 112 | 403, 372, 311, 280 | 0.29 |
+| Paced | 0.13 | 3.4 / 8.4 | 0.007 | 0, 0, 0, 0 | 424, 419, 413, 414 | 0.31 |
+| None | 0.01 | 3.1 / 7.6 | 0.013 | 0, 0, 0, 0 | 410, 425, 415, 414 | 0 |
+| Default | 0.02 | 3.3 / infinite | 2.1 | 87, 134, 0, 1 | 328, 335, 425, 397 | 0.36 |
+| Paced | 3.08 | 8.0 / infinite | 4.1 | 11, 58, 6, 0, after 31 to 85 from 10 s on | 370, 349, 363, 208 | 0.22 |
+| Paced | 0.55 | 3.9 / infinite | 4.8 | 33, 144, 234, 1 | 334, 297, 317, 330 | 0.23 |
+
+**The cause is not established, and the pacing was reverted:** one paced run was clean, one had the same refusals as the default, and one lost three cores to steal throughout.
+
+- **A wrong guess:** that all six replicas replay at once. Their intervals differ by a quarter, and only the two primaries' snapshotters used measurable CPU time in the peak. They read 27 to 77 MB/s together from about 35 s, paced or not.
+- **For snapshots as the cause:** the run without them wrote 410 to 428 MB/s until the end, and refused almost nothing. That is one run.
+- **Against:** in the fourth and sixth runs, refusals began and writes fell to 330 MB/s while reads were still at most 2 MB/s. In the fourth, the refusals then ended during the replay. Three to five cores were idle meanwhile,
+  and most of the primaries' refusals had the cause `stall`. That also fits a throttled disk.
+
+Next: several alternated runs with and without snapshots, with the disk's request times and the time at which each snapshot starts.
