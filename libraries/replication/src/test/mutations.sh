@@ -249,10 +249,10 @@ test=replication.RecoveryFromSnapshotTest#shouldNotCountTheSnapshotOfAReplicaTha
   'return position == endPosition;' 'return true;'
 
 # The primary's share of matching
-test=gateway.OverloadDelayTest#shouldDrainTheBacklogOfAPrimaryThatAppendsAnEntryInEachIteration \
+test=gateway.OverloadDelayTest#shouldDrainTheBacklogOfAPrimaryThatSendsReports \
   define_mutation apply-one-slice-at-the-primary ReplicaProtocol \
   'applier.getPosition() < endPosition' 'false'
-test=gateway.OverloadDelayTest#shouldMatchMorePerIterationWhenThePrimarysBacklogIsLarger \
+test=gateway.OverloadDelayTest#shouldSequenceTheBacklogOfAPausedPrimaryBeforeMatchingIt \
   define_mutation apply-two-slices-at-the-primary ReplicaProtocol \
   'workCount += applySavedEntries();' \
   'workCount += storage.applyUpTo(state.getSavedPosition()) + storage.applyUpTo(state.getSavedPosition());'

@@ -122,7 +122,7 @@ public record NodeCounts(
         return new NodeCounts(
                 partitions,
                 kindCounts.getOrDefault(NodeKind.GATEWAY, 0) - spareCount,
-                kindCounts.getOrDefault(NodeKind.PUBLISHER, 0) / Math.max(1, partitions),
+                kindCounts.getOrDefault(NodeKind.PUBLISHER, 0) / partitions,
                 List.copyOf(tierCounts.values()),
                 kindCounts.getOrDefault(NodeKind.FIX_GATEWAY, 0) / REPLICAS_PER_PARTITION,
                 spareCount);

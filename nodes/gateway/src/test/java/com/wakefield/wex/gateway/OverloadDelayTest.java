@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.gateway.TimedMember.Answer;
+import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedProcess;
@@ -97,6 +98,18 @@ class OverloadDelayTest {
     @Test
     void shouldMatchMorePerIterationWhenThePrimarysBacklogIsLarger() {
         checkBacklogDrains(12, 3 * STEP_NS);
+    }
+
+    /** A draining backup sends no reports, so the primary does, and may not lag. */
+    @ParameterizedTest
+    @CsvSource({"8, 3", "16, 3", "12, 5"})
+    void shouldDrainTheBacklogOfAPrimaryThatSendsReports(int backupPauseMs, int iterationStepCount) {
+        exchange.getBackups(0)
+                .forEach(node ->
+                        ((ReplicaNode) exchange.getNode(node)).getReplica().startDrain());
+        exchange.runForMs(100);
+
+        checkBacklogDrains(backupPauseMs, iterationStepCount * STEP_NS);
     }
 
     /** More than one batch of orders arrives per iteration. */

@@ -36,7 +36,10 @@ public record CpuPlan(long spinNs, int dedicatedCpuCount, boolean hasMatcherThre
     /** Plans for the nodes of {@code host}. A cluster on loopback also has a client thread for each gateway. */
     public static CpuPlan forHost(List<NodeConfig> nodes, String host, int cpuCount) {
         // Every cluster has one FIX shard, which may be idle and must not cost the other nodes their CPUs.
-        boolean isSizedForFix = NodeCounts.of(nodes).fixShards() > 1;
+        boolean isSizedForFix = nodes.stream()
+                        .filter(node -> node.kind() == NodeKind.FIX_GATEWAY)
+                        .count()
+                > NodeCounts.REPLICAS_PER_PARTITION;
         List<NodeConfig> hostNodes = nodes.stream()
                 .filter(node -> node.host().equals(host))
                 .filter(node -> node.kind() != NodeKind.FIX_GATEWAY || isSizedForFix)
