@@ -85,3 +85,18 @@ That replica had handed its role over before. The lost primary did not restart, 
 
 **So on quiet small machines the order path is worse than the last release's.** Waits in gateways' sockets are 60% of the counted refusals, and the largest session's host has most of them in the first run.
 The probable cause, not yet traced: that session's socket is never seen empty, so its batches are dated from long before they arrived.
+
+## 32 cores, after all changes
+
+53eea81d4, 20 s, checked clean. The quietest and the most contended of [three runs](../docs/performance.md#the-surge), beside the skeleton that ran right after each. A cell is p50 / p99 in ms.
+
+| | 0.2 cores stolen | 1.8 cores stolen |
+|---|---|---|
+| The limit | 1.6 / 2.9 | 1.8 / 7.9, with 0.3 stolen |
+| A member's request; busy | 3.0 / 8.4; 0.03% | 4.9 / infinite; 7.5% |
+| In and behind the gateway | 2.2 / 5.7 | 3.1 / 40 |
+| To the partition and back | 1.8 / 4.5 | 2.1 / 15 |
+| Replication; a backup's sync | 1.2 / 3.5; 1.1 / 3.8 | 1.3 / 8.7; 1.1 / 8.7 |
+| Cores in user code, in the kernel, and waiting for a CPU | 12.3, 11.8, 3.1 | 13.4, 10.6, 4.1 |
+
+The quiet median is within twice the limit. In the way are the sync, at over twice the skeleton's 0.46 ms, and the six gateways, which use 5.9 of their 6 cores. Without slack they drain a pause slowly: in the contended run, 57% of the counted refusals waited for the window.

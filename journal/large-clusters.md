@@ -114,7 +114,13 @@ Still not built: a handover from a slow primary. A later reproduction on one mac
 
 ## Faults and feeds in the largest runs
 
-These are the first release's runs of [the rate decision](../docs/performance.md#the-rate-decision).
+These are the first release's runs of the rate decision: 30 s on 4 partitions and 8 gateways, 36 machines in all, with 54,000 subscribers at 250 ms behind `--relays 2,3,11 --set feed_interval_ms=50`. All checked clean. Times are in ms.
+
+| Run | p50 | p99 | Busy | Longest gap | Staleness p99 | Catch-up |
+|---|---|---|---|---|---|---|
+| Three runs | 12.3, 13.6, 13.6 | 27, 37, 31 | 0.04, 0.25, 0.12% | 32, 41, 52 | 456, 375, 355 | 753, 747, 763 |
+| With faults, 50 s | 15.5 | 1,702 | 0.62% | 707 | 397 | 808 |
+| Synced, 20 s, no subscribers, other VMs | 12.5 | 28 | 0.01% | 40 | | |
 
 The faults came at the peak: a backup frozen for 4 s; power loss on a gateway and then on the hot symbol's primary; power loss on
 an edge relay and, 4 s later, on a tier 2 relay; and a primary and a gateway cut off for 5 s. Members of the surviving gateways
