@@ -1,11 +1,11 @@
-import com.wakefield.wex.config.ClusterSettings;
+import com.wakefield.wex.config.cluster.ClusterSettings;
 import com.wakefield.wex.partition.PartitionState;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.replication.log.JournalReader;
-import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.replication.log.OutputAppender;
+import com.wakefield.wex.replication.segment.LogSizes;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;

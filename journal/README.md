@@ -40,6 +40,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [network-cuts](network-cuts.md) | Reaching a primary through its backups, and when to ask members to move |
 | [write-pacing](write-pacing.md) | Packet budgets and compression on virtual networks |
 | [flush-policy](flush-policy.md) | Batching writes by load on every network, sleeping under load, and why there is no native transport |
+| [late-loops](late-loops.md) | Why gateways on small machines refused orders: a trace of their iterations, compression, and dating input |
 | [edge-latency](edge-latency.md) | Time slices for writes, the cost of a socket call, the generator's stalls, and packets on small machines |
 | [message-versions](message-versions.md) | Optional fields without a longer frame header |
 | [stale-orders-in-the-library](stale-orders-in-the-library.md) | Orders that wait for a login, and mass cancels that do not know the mark |
@@ -63,6 +64,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 |---|---|
 | [synced-journal](synced-journal.md) | Syncing by default, on any two journals |
 | [direct-appends](direct-appends.md) | Direct I/O into zeroed segments, and what else did or did not shorten a sync |
+| [disk-throttling](disk-throttling.md) | Why a long peak refused orders, and keeping the output log in memory while the disk is slow |
 | [io-scheduler](io-scheduler.md) | One paced scheduler for all bulk I/O |
 | [archive-ownership](archive-ownership.md) | Who may write to an archive |
 | [compact-journal](compact-journal.md) | Packing orders for the wire and the file, and the limits that counted bytes |
@@ -75,7 +77,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [rebuild](rebuild.md) | Rebuilding a wiped replica at the peak rate |
 | [day-length](day-length.md) | Restarts, recoveries and exports that took time per message of the day |
 | [partition-recovery](partition-recovery.md) | Resuming a partition that has lost saved entries without reusing numbers |
-| [backup-and-standby](backup-and-standby.md) | One follower for backups and a second site, the consistent cut, promotion and its time, and the site token |
+| [backup-and-standby](backup-and-standby.md) | One follower for backups and a second site, the consistent cut, promotion and its time, the site token, and the cost to the surge |
 
 ## Market data
 
@@ -90,6 +92,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [feed-freshness](feed-freshness.md) | The age of a book on its reader's clock, and moves away from a lagging relay |
 | [feed-failover](feed-failover.md) | Failover within a second, and the congestion collapse that it first caused |
 | [fan-out-at-full-size](fan-out-at-full-size.md) | Where a book's time goes through three tiers, and the pauses that made its tail |
+| [feed-margin](feed-margin.md) | Shorter books, and the work that a fault adds to a busy relay |
 | [feed-datagrams](feed-datagrams.md) | Conflated books over UDP, their repair after a loss, and the capacity of an edge relay |
 
 ## Operations
@@ -97,7 +100,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | Entry | Subject |
 |---|---|
 | [operator-commands](operator-commands.md) | The admin channel, the distribution of configuration, and the trade export |
-| [order-inquiry](order-inquiry.md) | `orders` and `find-order` without an index, and what they take on a large day |
+| [order-inquiry](order-inquiry.md) | `orders`, `find-order` and its index of order IDs, and what they take on a large day |
 | [reference-data](reference-data.md) | Splits, renames, delistings and removed members, and keeping files and matchers in agreement |
 | [maintenance](maintenance.md) | Handover, drain, restart and replaced machines |
 | [monitoring-and-console](monitoring-and-console.md) | Metrics and the console at no cost to the event loops |
@@ -112,8 +115,10 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 |---|---|
 | [simulator](simulator.md) | The deterministic simulator, the bugs that it found, and planted bugs |
 | [history-checker](history-checker.md) | Recording histories and comparing them with journals by digest |
+| [history-size](history-size.md) | Halving the histories that share the surge's disk |
+| [check-at-full-size](check-at-full-size.md) | Checking the books of 250,000 subscribers, and a faster replay |
 | [load-generator](load-generator.md) | Open-loop load, its cost per message, and replaying Nasdaq's orders |
-| [promise-check](promise-check.md) | Five checks of the guarantees with independent clients |
+| [promise-check](promise-check.md) | Checks of the guarantees with independent clients |
 | [known-failure-scenarios](known-failure-scenarios.md) | Faults that similar systems have had, and the test for each |
 | [check-reviews](check-reviews.md) | Whether changed tests and checks stayed as strict |
 | [fault-campaign](fault-campaign.md) | Many seeds and random faults on many machines |
@@ -122,5 +127,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [small-machines](small-machines.md) | The flush policy, the window, moves and datagram feeds on 4-core virtual machines |
 | [full-scale](full-scale.md) | The rate decision with 250,000 subscribers, and where its time goes |
 | [benchmark-runs](benchmark-runs.md) | Every run on the benchmark machine, the bad ones included |
-| [module-layout](module-layout.md) | Grouping the modules, and keeping the test tools off the nodes |
+| [benchmark-audit](benchmark-audit.md) | What had made the surge easier than it was, and what was reverted |
+| [release-figures](release-figures.md) | Every run behind the figures of release 0.4.0 on 32 cores |
+| [module-layout](module-layout.md) | Grouping the modules and packages, and keeping the test tools off the nodes |
 | [ci](ci.md) | The duration of CI, and its failures by chance |

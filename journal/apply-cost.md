@@ -89,3 +89,4 @@ That alone took a replay of its steps from 429, 462 and 472 ms to 384, 432 and 3
 | 2,000, with 2 million | 320, 282, 287 | 269, 249, 270 | 863, 818, 863 |
 
 On this processor exchange-core is faster in the small book. The one slower run was repeated on the Xeon with eight new seeds, longer and with the CPUs swapped: 388 to 427 ns now, against 423 to 449, and faster on every seed.
+On the EPYC the difference was real, and [windows that grow](order-book.md#windows-that-grow) removed it.

@@ -86,7 +86,33 @@ reached 400,000 to 750,000 messages/s. The proxy loses no packets and has no con
 | CPU time of the active site and the generator, µs per message, with the standby on other CPUs (`benchmarks/surge-costs 750000 15`) | 18.2 and 18.2 without, 18.5 and 18.0 with it. Compressing for the standby takes 0.32, or 1.7% |
 | Median latency in those runs, ms | 17 and 7.6 without, 7.4 and 819 with it. The hypervisor withheld 0.66 cores in the last |
 
-Polling loops hide a part of any cost, and the latencies show only the host's noise. The cost at the full surge on a quiet machine is still unmeasured.
+Polling loops hide a part of any cost, and the latencies show only the host's noise.
+
+### The cost to the surge
+
+A standby on the same machine takes the surge's CPUs and doubles the writes to its disk, and separate runs differ by far more than 5%. So `benchmarks/standby-cost` connects the production followers, three for each set, and discards their entries.
+It switches them on and off each second of one peak, and reads the gateways' `order` latency for each 350 ms. That still charges the first site for their decompression and reconnections. 32 AMD EPYC cores, 1.5 million messages/s, unchecked:
+
+| | p50 without and with, µs | Cost | Steal, CPU seconds |
+|---|---|---|---|
+| Before (medians) | 2,283 and 2,920; 2,367 and 2,886; 1,719 and 2,150 | 28, 22, 25% | 23, 14, 4 |
+| After (medians) | 2,777 and 3,030; 2,185 and 2,637; 2,014 and 2,274 | 9, 21, 13% | 21, 19, 14 |
+| The same runs as geometric means, without two intervals at each end of the peak | | 8, 3, 2% | |
+| A later run by that rule, on another host | 2,432 and 3,737 | 54% | 34 |
+
+**The compressor ran on the replica's pinned CPU.** A thread inherits the affinity of the one that starts it, and this one started with the first follower. So did those of `find-order`, GLIMPSE and snapshot transfers. One unpinned thread now starts every worker.
+
+The rule of the third row was chosen after seeing those runs: the intervals at the ends had favored the half without followers, and a median jumps with the phase of a snapshot. In the later run, five of 14 intervals with followers and two of 13 without had stalls, and the others cost 3 to 47%.
+**So a cost under 5% is not established.** What remains is 0.5 cores of compression, and two copies and a socket write of each batch on a backup's loop, three times over. One stream for each set, which the standby passes on to its peers, would leave a third. That was not built.
+
+With a real standby on the same cores, the lag at the peak was 43 ms at the median in two runs, and 54 and 55 at most.
+
+### A kill at the full rate
+
+`benchmarks/standby kill 1500000 26`, with the standby's files in memory: `promote` took 9.0 s, the first cancel 10.6 s, and the load traded on at the second site. All 30 million requests were answered.
+`wex check` calls a void report a loss, so a temporary patch counted those apart: 40,489 reports at the ends of 1,194 streams, and 371 books. No other report was wrong, but the last 4,095 before such an end may be uncompared.
+Four groups of books differed, each across the promotion: the promotion halts the market before it moves the sequences, in one entry, so the checker compares a void book with that of the halt. A run at 100,000 messages/s had 297 such groups, and was safe once the patch passed over the halt.
+Subscribers missed the one-second catch-up, as [below](#the-time-of-a-promotion).
 
 ### The time of a promotion
 
@@ -104,6 +130,7 @@ It had a cost that was not foreseen: two replicas that lacked 21 kB were behind 
 
 Of the 11.7 s, 3.9 were the command's start and its 3 s wait for the old site, 4.6 were two changes of the configuration, for which 17 nodes shared one lock and a busy disk, 1.1 the snapshot and the fork, and 2.1 the start and the election.
 A shorter wait would more often turn a slow old site into a lost one.
+The command also waited its whole `--timeout` for a drained or dead gateway. It now gives the nodes that it can do without 3 s.
 
 In a rehearsal from the release archive, `wex check` found a load run across a promotion safe, but a subscriber that had not been reading needed 4.9 s to catch up at the new site, against the promised second.
 That is the outage plus [bug 19](bugs/019-all-publishers-restart.md). In a reproduction with 200 subscribers, the longest catch-up was 4.6 s. The cold election came 4.3 s after the kill, the new site's publisher was current 1.0 s later, and its relay

@@ -57,3 +57,22 @@ And where Linux groups processes by session, each detached node gets as much CPU
 
 `FixIT` ran its cases in series, because QuickFIX/J keeps sessions in a static table. New classes with the same CompIDs then closed each other's message stores.
 Each test's sessions now have their own qualifier, and run concurrently.
+
+## Less CPU time per run
+
+A run took 14 minutes on 32 cores. In a run beside other work, the unit tests and then the planted bugs were one sequence of 756 s, and the system tests took 1,222 s.
+A system test mostly starts JVMs: a cluster of nine nodes took 52 s of CPU time to become ready, and each command 1 to 5 s. The figures are CPU times of single runs on a loaded machine.
+
+| Change | Effect | Verdict |
+|---|---|---|
+| No bytecode verification | The nine nodes took 51 s | Rejected |
+| A class data sharing archive from a training run | 37 s | Rejected. It needs a cluster before the tests |
+| **An archive of every class in the installation's JAR files** | 36 s; `cluster status` 0.7 instead of 1.1 s. Writing it takes 10 s | Chosen, for the tests only: an archive fits one JDK build |
+| All of `java.base` in it too, or one compiler thread | No further gain | Rejected |
+| No warm-up in the tests' nodes | Not tried. First orders would get `BUSY` by chance | Rejected |
+| **`MarketState` lists its sessions from a bit set** | The slowest property of `ReferenceEquivalenceTest` took 43 instead of 89 s. Each section of each snapshot had scanned 65,536 slots | Chosen |
+
+The archive requires compressed pointers. The commands whose heap may take half of a 128 GB machine run without them, and so ignored it until the tests asked for them.
+
+With the saved time, ten system tests run at once on 32 cores. Their classes start in the order of their names, which puts the longest tests first.
+The planted bugs now follow the linters instead of the unit tests. Profiles of three slow classes of simulated tests showed no function above a tenth.

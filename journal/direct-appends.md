@@ -1,6 +1,6 @@
 # Direct appends, and what a sync waits for
 
-**Problem.** In the surge, fbc91875 needed 5.7 to 12.6 ms at the median to save an entry, on a host where the sync of a *skeleton*, a C program with the same sockets and syncs but no logic, took 0.44 ms. It wrote the journal through the page cache,
+**Problem.** In the surge, fbc91875 needed 5.7 to 12.6 ms at the median to save an entry, on a host where the sync of a *skeleton*, a C program outside this repository with the same sockets and syncs but no logic, took 0.44 ms. It wrote the journal through the page cache,
 and [left segments sparse](disk-writes.md) exactly in a surge. Most of that delay was a wait for a CPU, which [short time slices](cpu-plan.md) and the warm-up removed. This entry is about the rest.
 
 ## A probe

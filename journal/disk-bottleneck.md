@@ -2,7 +2,8 @@
 
 **Problem.** The full surge had a p50 of 4.5 to 6.6 ms, and its C floor 1.5 to 1.9. Syncs took twice as long as the floor's, and [earlier changes](direct-appends.md) to the journal's writes had not moved them.
 
-**Decision.** Write fewer bytes, and keep fewer cores busy: ITCH files are compressed in a surge too, the zeros of the next segment yield to a busy disk, the generator keeps its histories in memory, and 32 cores get six gateways instead of eight.
+**Decision.** Write fewer bytes, and keep fewer cores busy: ITCH files are compressed in a surge too, the zeros of the next segment yield to a busy disk, and 32 cores get six gateways instead of eight.
+The generator also kept its histories in memory for a while, and so in the later runs below. That made the benchmark easier, and was [reverted](benchmark-audit.md).
 
 ## Method
 
@@ -109,4 +110,4 @@ The default cluster after these changes, unchecked, with 379 MB/s written. Times
 - **Against:** in the fourth and sixth runs, refusals began and writes fell to 330 MB/s while reads were still at most 2 MB/s. In the fourth, the refusals then ended during the replay. Three to five cores were idle meanwhile,
   and most of the primaries' refusals had the cause `stall`. That also fits a throttled disk.
 
-Next: several alternated runs with and without snapshots, with the disk's request times and the time at which each snapshot starts.
+[It was the disk.](disk-throttling.md)

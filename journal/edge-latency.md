@@ -31,7 +31,7 @@ make more writes and longer iterations. Five of the seven waits are half an iter
 | Question | Choice |
 |---|---|
 | A count or a time | A time, which suits any cost of a write. It is at least a quarter of the iteration's other work: beside a flood, which is read for 0.8 ms, 5 writes would make a quiet session wait for 15 iterations |
-| Thousands of sessions | It ranks the oldest 128 that are due, and writes at least the square of their number divided by 256. [Below](#ten-thousand-sessions) is why |
+| Thousands of sessions | It ranks the oldest 128 that are due, and writes at least the square of their number divided by 256 ([now](late-loops.md) 64 of 128, and no minimum of fewer). [Below](#ten-thousand-sessions) is why |
 | Replicas, publishers and most clients | Up to 8 pending connections are written as before |
 
 The cost is twice as many writes to the links, 89,000/s instead of 44,000 for all gateways.
@@ -79,7 +79,7 @@ One process runs those 10,000 sessions under `ulimit -n 20000`, with a clean che
 | Cause | Evidence | Change |
 |---|---|---|
 | A young collection of 29 ms, 28 s into the run | The run allocates about 4.5 MB/s, three quarters of it for the subscribers' datagram signatures and expiry checks. Its threads' allocation buffers reserved another 55 MB | Buffers of 64 KiB. Six runs of 14 to 30 s followed; the five with a log had no collection. **A peak of over a minute still has one** |
-| Histories took 105 MB/s of a disk that the journals had saturated | A block trace | Beside a local cluster, each is written at 1 MB/s, and the rest after the run |
+| Histories took 105 MB/s of a disk that the journals had saturated | A block trace | Beside a local cluster, each was written at 1 MB/s, and the rest after the run. [Reverted](benchmark-audit.md) |
 | First use of that memory | In a new virtual machine's first run, page faults took 0.4 cores, and senders stalled three times for 53 to 73 ms. Later runs had neither | The memory is allocated before the run. Not measured again |
 | Up to 25 ms in the first 0.1 s, at the base rate | All senders stop inside Java code, apparently for the JVM's locks | None |
 

@@ -109,7 +109,21 @@ An earlier series at the surge, on a host that withheld 1.6 to 4.7 cores, had ga
 **What stands in the way.** In the surge, the 94 sessions of a killed gateway had their streams open again after 47 to 67 ms. A login takes three round trips through loops whose ordinary longest cancel is 12 to 15 ms, and the remaining gateways gain a fifth more load.
 The warm-up also reaches only 67,000 to 164,000 of its 500,000 reports when all nodes start on one machine. Journaling the login without the first status, and sending cancels behind it, would save two of those round trips.
 
-**Open.** In all three runs at half the surge that froze a primary and then killed one of four gateways, cancels later waited 0.3 to 0.7 s. In the two that were examined, one gateway's sessions stalled for 35 ms about 1.6 s after the kill, and its busiest then stayed behind until the load eased. The cause is unknown.
+In all three runs at half the surge that froze a primary and then killed one of four gateways, cancels later waited 0.3 to 0.7 s. That was [bug 570](bugs/570-former-primary-states-a-queue.md).
+
+## The client's share of a gateway's failure
+
+Profiles of the 50 ms after a kill, at half the surge, showed gateways and replicas with idle time, and a login that took them 6 ms. The generator has all 75 sessions of a gateway on one thread. That thread needed about 10 ms to close
+and log in, as long again to resend, and lost its CPU to the compilers for 4 to 8 ms at a time. So most of this figure is the client's, and a member with a few sessions has little of it.
+**Wrong guess:** the status round trip before the login is journaled. It is about 1.5 ms.
+
+| Cumulative | The last stream opened after, ms | Longest cancel, ms |
+|---|---|---|
+| Before | 29, 47 (profiled), 95\*, 52\* | 33, 54, 158\*, 62\* |
+| **The login and the resend are each written at once**, instead of after the other sessions' | 24, 49\*, 37, 43, 18 | 51 (from a later stall), 204\*, 42, 48, 21 |
+| The generator's warm-up has 300 sessions and a standby gateway (not kept) | 28, 30 | 45 (from a later stall), 37 |
+
+A star marks a run that refused orders before its fault. The host's noise is larger than either gain. The warm-up would change only the generator, and so no member's wait. The goal of 40 ms is not met.
 
 ## Ten thousand sessions
 

@@ -36,6 +36,27 @@ EPYC, 200 sessions at 150,000/s, 6 shards, one run each. All "after" runs had a 
 
 After that fix, three shards on the Xeon at 60,000/s acknowledged 40,200 and 51,700, and the old code 47,700 in a run between them, which shows nothing. The second run found [bug 494](bugs/494-fix-pause-after-read.md).
 
+## On 16 Xeon cores
+
+Other loads used the machine's other CPUs and its disk. The first two rows are from one process that parses, applies and formats batches of 50 requests of 100 sessions; its state hash and messages' checksums stayed equal. Each is one pair of simultaneous runs.
+
+| Change | Measure | Before | After | |
+|---|---|---|---|---|
+| Checksums, delimiters and digits by words of eight bytes, and a cache of the last timestamp | Parsing and formatting, ns per request | 2,760 | 2,321 | Kept |
+| Tables use native pointers, free lists are an array, and ClOrdIDs are hashed by words | Applying, ns per request | 6,250 | 4,734 | Kept |
+| The JVM's default trap limits | All of it, ns per request | 7,822 | 6,476 | Not kept: the first overload would discard compiled code |
+| The primary sleeps up to 500 µs between iterations (commit b6509f6ee) | At 20,000/s: cores of the primary's and a backup's loop; p50 | 0.75, 0.37; 2.8-5.1 ms | 0.56, 0.27; 11-13 ms | Reverted: each slice of writes waited for a sleep |
+| It seals and applies entries only every 400 µs | The same | 0.70, 0.33; 5.0 ms | 0.66, 0.27; 7.3 ms | Not kept |
+
+`benchmarks/fix 75000` with three shards, for 12, 18 and 18 s, alternated with QuickFIX/J: 13,100, 12,000 and 11,300 per core against 17,700, 18,200 and 17,800, or **0.64 to 0.74 times**. The histories checked clean,
+but 11 to 20% of the peak was refused. The old code was not run beside it, so this shows no gain overall.
+
+The guess was that a request's own work decides this. It does not: a shard takes 1.5 to 2 cores at any rate from 20,000 to 35,000/s, because smaller batches fill the time with socket calls and wake-ups.
+One shard at 35,000/s handled about 17,000 per core, which is QuickFIX/J's figure. So the next steps are to assign members to shards by load, and one native connection per shard.
+
+With default settings and 20 sessions, the state had 45 MB after 0.3 million requests and 285 MB after 3.0 million, of which 45% were busy: 89 bytes each. A backup's restart took 15 and 46 s, and 23 and 28 s of CPU time,
+on crowded CPUs (one run). It read 120 and 760 MB, so it still grows with the day.
+
 ## What stands in the way
 
 - **The p99.** A request waits for three syncs in sequence, two in the shard and one in its partition. A shard's sync alone had a median of 1.7 ms with 18 nodes on one disk, and QuickFIX/J's whole p99 is 2.0 ms.

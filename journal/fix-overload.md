@@ -1,7 +1,7 @@
 # Floods and overload of a FIX shard
 
 Two aims: a session that floods its shard costs only itself ([bug 21](bugs/021-flood-makes-others-busy.md)), and at three times the capacity 90% of the capacity takes effect, with
-cancels' p99 under 50 ms. **The second is missed.** At nearly twice the capacity, cancels now take 64 ms instead of 2.8 s, but throughput still falls.
+cancels' p99 under 50 ms. **The second is missed.** Throughput still falls ([bug 555](bugs/555-fix-throughput-in-an-overload.md)), though [no longer to nearly nothing](#scheduling-reads).
 
 The runs have one synced shard, 100 Zipf sessions and a surge of 5 s. "EPYC" is an otherwise idle 32-core machine. "Xeon" is 16 cores of a machine whose other half was overloaded, where the same code's cost varied by half.
 
@@ -38,7 +38,38 @@ A finite p99.9 means that under 0.1% of the others were busy. The old code had t
 
 A suspected regression, 51% busy at 60,000/s against an earlier 9%, fits this curve: 60,000 was well past the capacity, where a small change of cost moves the share a lot. Its commit was not searched for.
 
+## Scheduling reads
+
+At 100,000/s on the Xeon, an iteration read every socket and took 4.3 ms. So nearly every order that passed admission expired after its save, at the full cost of an accepted one: 29,000 per second were saved, and 2,000 requests took effect.
+These runs had one shard, 100 Zipf sessions and surges of 4 or 5 s, unchecked. Other loads used the other CPUs and the disk. "Memory" has the journals on tmpfs, to remove that disk.
+
+| Change | Measure | Before | After | |
+|---|---|---|---|---|
+| All reads share a slice per iteration. Expired input is postponed until it is 10 ms old | Memory, `overload` profile at 100,000/s: took effect; median iteration | 5,900; 3.5 ms | 9,600; 0.8 ms | Kept |
+| The same | Disk, 135,000/s: cancels' p99 | 1,631 ms | 117 ms | |
+| In an overload, every session's orders are refused after 3 ms, not 5 | Memory, 100,000/s: took effect | 9,600 (slice of 400 µs) | 24,500, 25,100 (250 µs) | Kept |
+| After 2 ms | The same | | 19,800, 17,400 (400 µs); 16,800, 17,700 (250 µs) | Not kept |
+| After 2.5 ms | Disk, 100,000/s: took effect | 12,300 | 6,600 to 11,500 in six runs | No gain: slow syncs expire the orders |
+| The links to order gateways are written first. An order waited there behind reports, uncounted by the queue limit | Disk, 35,000/s: p50, at the same CPU time | 9.8 ms | 6.1 ms | Kept |
+| A wait at the sender counts toward the deadline only, as at an order gateway | Not measured alone | | | Kept |
+
+A backlog that only took turns with other input starved the largest session: simulated cancels took 74 ms at twice the capacity. It is now due as if it were up to 20 ms old, which gave 19 ms. **The cost:** two or more
+simultaneous floods can fill the slice, and then other sessions' orders get busy. That was not measured. The simulator charges nothing after a save, so it shows no gain from the slice itself.
+
+| Took effect per s; cancels' p99 in ms | 35,000/s | 70,000/s | 100,000 or 105,000/s |
+|---|---|---|---|
+| Memory, before | 32,900, 32,800; 21, 24 | | 2,100; 176 |
+| Memory, after, but for the backlog's due time and the cap on its charge | 34,600, 34,600; 13, 12* | | 24,500, 25,100; 39, 34 |
+| Disk, before | 28,300; 87 | 6,300; 72 | 700; 520 |
+| Disk, final code, before and after that run | 27,000, 26,800; 26, 37 | 22,100, 16,300; 149, 125 | 8,400, 6,000; 337, 112 |
+
+Runs with * had a slice of 400 µs and no limit of 3 ms. With 15,000/s and a flood of 250,000/s, the others' busy replies were 0.2 and 0.7% before and 0.2 and 0.4% after* in memory. On the disk, the final code had 3 and 11%,
+and 2 to 3% at 20,000/s without a flood. So these runs do not show the aim of 0.1%.
+
 ## What stands in the way
+
+With the scheduler, a refusal takes about 8 µs of the Xeon's thread: 2.3 to parse, 1.4 to apply, 1.1 to format, and the rest in socket calls and replication. A request at the capacity takes 28. So three times the capacity in refusals alone takes 85% of the thread.
+Moving the members' sockets, parsing and formatting to two more threads would by calculation keep 75 to 80%, of a capacity that would double. The earlier estimate follows.
 
 A refusal must be parsed, journaled with its ClOrdID, stored for resends, formatted and written. On the Xeon that took about 7 µs: 2.0 to parse, 1.9 to apply, 1.2 to format and 1.9 in the kernel. An accepted
 request took 23 µs at the capacity. For 90% at three times the capacity, a refusal may cost 0.1 / 2.1 of that, or 1.1 µs. Not reading the excess would keep the throughput, but leave its cancels in the socket. So it needs more threads:

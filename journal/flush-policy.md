@@ -44,6 +44,8 @@ Round-trip probes remain, because they also tell a gateway that a member accepts
 a primary's count of running gateways relied on those probes to outlast its own step-down in a split. Its timeout is now three probe intervals instead of two.
 
 The 1 ms timers of `LogStream` and `ChildLinks` stay. They limit how often a batch is built, which costs more than its write, and they must hold at write rates at which the policy delays nothing.
+Without that of `ChildLinks`, and with four partitions on a crowded host, two inner relays made 1,570 and 2,820 writes a second instead of 610 and 1,120, at the same CPU time and with 3 ms less median staleness (one run each).
+On small machines those packets would fall on the hosts that already set the feeds' tail. The policy could thin them out only with round-trip probes on the relays' links, which would also turn on compression.
 
 ## Measurements
 

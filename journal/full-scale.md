@@ -7,6 +7,8 @@ One machine cannot hold 250,000 subscribers' sockets and packets, and one edge r
 1. Where does the time go at 1.5 million messages/s with 250,000 subscribers at 100 ms, and which hosts are last?
 2. Does the run check clean, also with faults at the peak?
 3. Does a window that ignores pauses end the refusals of [half-idle small machines](small-machines.md)?
+4. Do the fixes for the largest session's refusals and for late catch-ups, both found on one machine, hold behind real tunnels and stolen cores? Half the surge with 20,800 subscribers on 22 machines answers that.
+5. Can the final code's day be checked for every subscriber, and what breaks first at 3 and 5 million messages/s? One machine saturates below 2 million.
 
 The smallest cluster that answers them has 4 partitions, 8 gateways, 24 edge relays, 8 hosts of members and 18 of subscribers, with publishers and inner relays on shared hosts.
 The subscribers' hosts saturated, so later runs have 36. Changes to the order path are tried first on 21 machines, at half the surge.
@@ -84,7 +86,7 @@ That replica had handed its role over before. The lost primary did not restart, 
 | d7052dd, between those runs | 0.33 | 0.47; 0.07 to 0.49 | 13 | 27 |
 
 **So on quiet small machines the order path is worse than the last release's.** Waits in gateways' sockets are 60% of the counted refusals, and the largest session's host has most of them in the first run.
-The probable cause, not yet traced: that session's socket is never seen empty, so its batches are dated from long before they arrived.
+The probable cause, not yet traced: that session's socket is never seen empty, so its batches are dated from long before they arrived. [A trace](late-loops.md) later showed other causes.
 
 ## 32 cores, after all changes
 
@@ -100,3 +102,48 @@ The probable cause, not yet traced: that session's socket is never seen empty, s
 | Cores in user code, in the kernel, and waiting for a CPU | 12.3, 11.8, 3.1 | 13.4, 10.6, 4.1 |
 
 The quiet median is within twice the limit. In the way are the sync, at over twice the skeleton's 0.46 ms, and the six gateways, which use 5.9 of their 6 cores. Without slack they drain a pause slowly: in the contended run, 57% of the counted refusals waited for the window.
+
+## The release at full size
+
+1dd056f98 on 109 machines, which lost far more CPU time than those of the earlier series, so the series do not compare. The second run with faults is f0258f449, which differs in the checker and the memory plan.
+The exchange had 12 gateways and 3 spares, because half the surge had [saturated four](late-loops.md). A cell with three values has the median host or process, the one at the 90th percentile, and the last. Times are in ms.
+
+| | 170 s | 170 s again | 130 s with faults | 130 s with faults again |
+|---|---|---|---|---|
+| Requests: p50, cancels' p99, busy | 19, 82, 5.3% | 24, 133, 9.1% | 28, 327, 18% | 27, 867, 14% |
+| Cores stolen from gateways | 0.43, 0.92, 0.97 | 0.55, 1.2, 1.5 | 0.63, 1.5, 2.1 | 0.58, 1.3, 1.3 |
+| Cores stolen from edge relays | 0.28, 0.79, 2.5 | 0.31, 1.3, 2.1 | 0.35, 1.3, 2.2 | 0.38, 1.5, 1.7 |
+| Healthy staleness p99 | 267, 565, 1,468 | 283, 589, 1,820 | 324, 1,020, 4,379 | 376, 721, 7,135 |
+| Safety, for all members and subscribers against 12 journals | Clean | Clean | Clean | Clean |
+| [Late catch-ups](bugs/610-late-catch-up-on-a-slow-edge-relay.md), in books | 499 | 20,046 | 4,677 | 20,382 |
+| Late orders by the checker with [bug 605](bugs/605-one-clock-offset-for-two-primaries.md); by the corrected one | 16, traced to that bug | 1,203; none | 275; not checked again | not run; none |
+
+The faults came 4 to 15 s apart: power loss on a replica of the hot symbol's partition, a gateway, an edge relay and an inner relay; 20 ms of delay on a gateway and on a primary; a frozen backup; and a primary and a gateway cut off for 5 s.
+In the first run with faults, that replica had handed its role over before, and the cut came a second after the peak. In the second, it was the primary, but the delayed replica had become a backup.
+
+| Where the time went in the first run | p50 | p99 |
+|---|---|---|
+| A member's request | 19 | infinite |
+| In and behind the gateway | 11, 12, 13 | 45, 53, 57 |
+| From the gateway to the partition and back | 8.7, 9.6, 9.7 | 34, 36, 38 |
+| Replication | 4.4, 5.6, 9.3 | 12, 17, 29 |
+| A backup's sync | 1.4, 2.3, 17 | 9.0, 26, 94 |
+| Matching one input | | 0.03, 0.03, 0.03 |
+| A book's age at the edge relay | 23, 29, 42 | 65, 98, 160 |
+
+| Cores of the median host | User code | Kernel | Waiting for the disk | Packets/s in, out |
+|---|---|---|---|---|
+| Gateway | 0.52 | 1.13 | 0 | 45,000, 51,000 |
+| Primary | 0.86 | 1.36 | 0.32 | 45,000, 45,000 |
+| Edge relay | 0.96 | 1.38 | 0 | 45,000, 144,000 |
+
+Of 9.9 million counted refusals, 28% waited for the window, 34% before the primary or in its sockets, 11% in gateways' sockets and 7% for the matcher. 20% were for the deadline or a stall.
+Every order needs its gateway, its primary and a backup at once, and each kind had a machine that lost a core or more. Sessions moved 42 times in the first run, and that did not remove the refusals.
+
+**More machines do not help on such hosts.** At 3 and 5 million messages/s, 1.9 and 2.4 million a second took effect, and every request was answered. The window and the sockets refused most, as above; the worst gateways lost 2.3 and 2.6 cores.
+No size met the brief, so the least number of machines is unknown. More subscribers were not tried, since 250,000 already catch up late.
+
+**Against the earlier releases.** In three alternations of the orders alone, this release refused a third to two thirds as much as d7052dd ([figures](../docs/performance.md#the-rate-decision)).
+With half the surge and 600 sessions on four gateways it refused more, 18% against 10% in one pair, in which its worst gateway lost twice as many cores. The quiet comparison above could not be repeated, because no quiet machines came.
+
+The check of one run takes 6 to 9 minutes, of which the slowest journal's digest takes about 4.

@@ -250,6 +250,27 @@ and these runs are too short to average it out, so the ratios above are the bett
 | 1, with 2 million | 322, 427, 453 | 321, 388, 439 | 895, 1,073, 875 | 2.8, 2.8, 2.0 |
 | 2,000, with 2 million | 215, 320, 276 | 308, 351, 224 | 1,720, 1,876, 1,658 | 5.6, 5.3, 7.4 |
 
+## Windows that grow
+
+One book of 2 million orders over 20,000 ticks a side took 375 ns a command on an AMD EPYC guest, against 339 for d7052dd; a repetition gave 388, 384 and 362 against 340, 381 and 347. The second pass had made that case slower:
+a window of 1,024 ticks holds a fifth of its orders, and each of the others descends the trie twice, behind an unpredictable branch.
+
+| Option | Result |
+|---|---|
+| A replica's `dontinline` boundaries in the benchmark | 355, 362, 406: no gain |
+| 32,768 ticks for every window of a partition with few symbols | A third faster in a trial. But a thin book would scan 512 words for its next level, one move could transfer 65,000 levels, and a wide book among many gains nothing |
+| **Double a window that is 75% occupied and still missed**, up to 32,768 ticks, from a shared 16 MiB | Chosen. It grows toward better prices, where no level waits, and then moves by at most 1,024 ticks at a time. A doubling copies up to 16,384 levels |
+
+`benchmarks/matcher`'s JMH benchmark, alternated on a quiet 32-core EPYC guest, with one fork for each of three new seeds. In ns per command:
+
+| Books | d7052dd | Now |
+|---|---|---|
+| 1, with 1,000 orders | 138, 130, 137 | 141, 121, 135 |
+| 1, with 2 million | 338, 327, 355 | 248, 232, 229 |
+| 2,000, with 2 million | 288, 268, 258 | 261, 255, 246 |
+
+A wide book that is sparse, such as one with orders at every fifth tick, still uses the trie.
+
 ## Long sweeps without descents
 
 Even in a book of only 5,000 levels, just written and so cached, a sweep took 0.6 to 1.0 ms: misses were only half of the cost. Each level still took two trie descents,

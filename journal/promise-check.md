@@ -1,6 +1,6 @@
 # Independent promise check
 
-`wex check` shares codecs and a client library with the exchange. Four checks therefore used Python clients, an order book and a
+`wex check` shares codecs and a client library with the exchange. These checks therefore used Python clients, an order book and a
 checker that were written from the documents alone. They are not committed.
 
 ## Findings
@@ -253,5 +253,59 @@ Smaller finds that remain:
 
 - A break that a recovery voids is announced to FIX only by the News. The operator has to repeat the break.
 - After a break, an open FIX order's OrderQty exceeds CumQty plus LeavesQty, as [decided](trade-breaks.md).
-- `promote` waited for its whole `--timeout` with one gateway drained, although the site was active after 2 s.
 - The count in the answer to a member-wide cancel has only the sender's own orders.
+
+## The original scripts after the changes of contract
+
+The testers' scripts for the losses and wrong answers ran again on real processes. Those for bugs 8, 13, 394, 397, 401 and 403 give the right result unchanged. These expect what the contract no longer says:
+
+| Bug | The script, unchanged | With the new contract | The test that replaces it |
+|---|---|---|---|
+| 14, 62, 398 | Its login has no `highestSentOrderId`, so the copy trades | With the field, none of 23 copies traded | `GatewayRefusalTest` |
+| 122, 399, 400 | The earlier login's setting applies | `LoginAccepted` lists the partition as unconfirmed (run for 399 and 400) | `LoginConfirmationTest` |
+| 9 | Orders are sequenced up to 29.9 ms late, within the deadline | With an allowance of 0, at most 5.4 ms | `OrderAgeTest` |
+| 393 | No ID repeats, but a reader without a position gets no notice | | `ResumeAfterRestoreTest` |
+| 395 | `replace` refuses, because it edits files instead of running `recover-fix-shard` | | `RepeatedRecoveryIT` |
+| 408 | It names the version 0.1.0, which the archive no longer has | | `ReleaseVersionIT` |
+
+Ten fixes had a test but no planted bug. Planting them showed that `StaleMarkTest.shouldNotReturnToALaggingParent` passed without its fix: the child had returned and left again before the one sample. It now samples for 4 s.
+The other test of [bug 377](bugs/377-return-to-a-lagging-parent.md) also passes if confirmations count for withheld books, since its parent's crash has marked them already.
+
+A run of all 232 planted bugs caught all but `vote-twice-in-an-epoch`, which no seed had reached after 15 minutes of CPU time. It needs two candidates that cannot hear each other to pass their pre-votes at one voter, so `SplitVoteTest` now scripts that.
+Seed 222,855 failed because `RestoreScenario` cloned a primary before its own disk had the copy's first entry. That clone had the original's journal, and was rightly elected.
+
+## The check of release 0.4.0
+
+Python clients written from the docs recorded five runs of two trading days at 10ca66880, 1dd056f98 and d72a8ae27, on 16 CPUs with load averages of 60 to 120. `wex load` added 2,000 to 40,000 native and FIX messages/s in other symbols.
+The 70 faults, most on several nodes at once, were kills, pauses, slow nodes, drains, floods, delayed syncs, empty and old disks, and the loss of all replicas' or publishers' processes. Each day also had an opening auction with a killed primary, and three runs a planned promotion.
+Three runs used a build with smaller logs, index ranges and surge threshold, so that low rates deferred the output log.
+
+| Promise | Check | Cases | Violations |
+|---|---|---|---|
+| 1. Nothing acknowledged is lost | Each report equals a replay after both primaries have lost their disks | 665,616 | 0 |
+| 2. One effect, and final refusals | Native orders; refusals; accepted orders that were resent; FIX requests | 309,215; 21,747; 817; 179,783 | 0 |
+| 3. One sequence | An independent book's trades; FIX and drop copy reports; ITCH executions; MoldUDP64 against SoupBinTCP | 68,947; 206,412; 69,799; 2,058,094 | 0 |
+| 4. True books | Formats 3 and 4 over TCP, datagrams with and without loss, and WebSocket, against that book | 830,297 | 0 |
+| 5. Catch-up | After trading stops with all nodes up: at most 323 ms | 768 | 0 |
+| 6. Both limits, and no refused cancel | `queuedUs`; at most 29 ms from a native write to its entry; cancels | 361,280; 258,251; 192,728 | 0 |
+| 7. Final cancels | Native orders; FIX cancels that found no open order | 258,251; 20,686 | 0 |
+| Inquiries | `find-order`; lists of open orders; `trades.csv` | 50; 40; 10 | 0 |
+
+The checker detected six of six planted discrepancies. `wex check` of the added load failed once, with five `FEED_CATCH_UP` cases in a partition whose publishers had both been killed: [bug 19](bugs/019-all-publishers-restart.md).
+
+| Further run | Result |
+|---|---|
+| Twice 20 million messages at 400,000/s on an unmodified build, with writes delayed by 3 ms. The primary was killed during the deferral, and then all replicas | Up to 413 MiB of output were only in memory. A member's replay meanwhile, eight searches, `wex check` and the logs were correct |
+| The loss of a site with a lagging standby, three times | Void reports were named, and lists and exports were correct. The old site's gateway refusals are gone from `find-order`, which warns of it. One FIX export differed by a row. A forced void break showed that only the News announces it, which the comparison had ignored |
+| An earlier campaign with link cuts, 11 scenarios at 10ca66880 | No loss or wrong answer. After one kill, 47 cancels took up to 1.9 s, while the healthy partition took up to 400 ms on the starved host |
+| `wex check` on edited histories: a lost, doubled or changed native or FIX fill, a false or future book, and a catch-up after 1,150 ms | All nine failed, with journals and through digests. One after 850 ms passed. Without journals, the lost FIX fill passed, as documented |
+
+Smaller finds: a standby lacks the MoldUDP64 tables of the active site, and ITCH readers had to start again after each planned promotion and each kill of all replicas, although nothing was lost.
+The bytes of a ClOrdID are read as ISO 8859-1, so exports garble a UTF-8 one.
+
+Not covered: power loss, TLS, GLIMPSE, packet loss over TCP, hidden and on-close orders, price bands, cancel on disconnect with the new clients, and timing on a quiet host.
+
+## Simulator seeds on the release
+
+Of the first 26,559 seeds on 1dd056f98, five failed; the rest of the 100,000 were not run. Four were wrong answers around restores, [bug 616](bugs/616-position-moves-back-before-notice.md) and [bug 618](bugs/618-gateway-forgets-a-lost-entry.md), and pass with their fixes. The fifth is open [bug 617](bugs/617-cold-election-forgets-a-history.md).
+Those two fixes are later than the check on real processes above, and have had about 1,300 seeds. One wrong answer in 6,600 seeds suggests that the remaining seeds hold more.

@@ -55,6 +55,20 @@ An idle spare looks better than it will be under load, so accepting sessions als
 A resent order never trades, so the library first awaits its answers in flight, up to their deadline. It keeps the old connection until the new login is accepted, so that cancel on disconnect does not start.
 A FIX shard just reconnects, and its orders in flight get busy unless they were sequenced. A slow FIX gateway keeps its role, because a handover disconnects its members.
 
+## A saturated gateway
+
+**Problem.** In half the surge on small machines, two members' hosts had 48% and 35% refused for 28 s, while a gateway and the spare were idle. During the logins, a noisy gateway had sent its sessions to two others that were
+empty only because their own members had yet to log in. They took themselves for spares, and never returned any. Nothing reacted to the saturation either, because the health measure leaves queueing out on purpose.
+
+| Question | Options | Choice |
+|---|---|---|
+| What shows a saturation? | The loop's utilization; refusals; `OrderCredit` | The last two. A loop's batches shrink to fill its time. Four fifths of that run's refusals were the client's under a credit, and small sessions get no credit |
+| Which sessions? | The largest; the smallest; the same share of each size | The last, since a small session costs more per request. The largest always stays |
+| To whom? | The healthiest; the least loaded | The least loaded that is not saturated and has a third less, and a clearly slower one only last |
+| Do they return? | After the surge; never | Never. The receiver sheds in turn if it must |
+
+Only a configured spare now keeps a slow gateway's sessions unconditionally, and it is preferred to another empty gateway. The sessions of a killed gateway are still placed by their own lists, and are shed if that saturates one.
+
 ## Measured
 
 `benchmarks/failover FAULT 20000 9` with one partition, two gateways and 40 sessions, on 16 CPUs with a load average above 40. One run each, checked; the times only show that the mechanism works.
@@ -78,3 +92,11 @@ With the rules for small differences, at 500,000 messages/s for 24 s on 16 CPUs,
 
 `wex chaos --scenario slow-links` at 40,000 messages/s on a quiet machine delays all of a node's output to other nodes by 20 ms, through the proxy. It checked clean. A second's p99 was 1.1 to 1.8 ms before.
 With the primary delayed, 2,058 orders were refused in the first second, and the next four had 1.7 to 3.2 ms. With a gateway delayed, none was refused; the first second had 21 ms, and the next four 1.3 to 1.4.
+
+Repeated with 17 s of each delay, on 16 CPUs of a shared host and with journals in memory: a second's p99 was 3.0 to 7.0 ms before. After the first second, which refused 2,872 and 134 orders, it was 1.8 to 8.4 ms with the primary delayed and
+0.9 to 6.4 with a gateway. A run on the shared disk refused thousands of orders every few seconds, with or without a delay, and shows nothing.
+
+Three minutes at 75,000 messages/s caused no move, and neither did 2.5 million/s on one partition and four gateways, before or after gateways began to shed sessions. One gateway with two spares at 600,000/s
+gave half of its 300 sessions to one spare. It refused 22% in the first second and at most 0.3% in each later one, and the run checked clean.
+
+The campaign has no handover of a primary that cannot read its files, and none of a FIX primary, whose links to the gateways are not proxied. Only simulated tests cover those.

@@ -14,6 +14,6 @@ up to 22 ms while it sealed an entry, where it read the entry's age and the wall
 event loop's time and a clock offset whose measurement is repeated if it was interrupted. Bug 214's fix also lowers the estimate.
 
 **Test.** `OrderAgeTest.shouldBoundTheUnnoticedPausesOfAPrimaryWhileMembersAreLoggedIn`,
-`EntryClockTest.shouldNotDateAnEntryLaterBecauseOfAPauseSinceItsAgeWasMeasured`.
+`EntryClockTest.shouldNotDateAnEntryLaterBecauseOfAPauseSinceItsInputsWereAdmitted`.
 
 **Cost.** An idle primary wakes 1,000 times a second while members are logged in. Three more clock reads per entry.

@@ -4,13 +4,13 @@ Status: open.
 
 **Found by.** A documented limit, which an independent tester reproduced.
 
-**Symptom.** A subscriber was current 2.8 s after the last order, with an almost empty journal. Its books were marked stale meanwhile.
+**Symptom.** A subscriber was current 2.8 s after the last order, with an almost empty journal. Its books were marked stale meanwhile, so none was false or shown as current.
 
 **Cause.** Only publishers build books. A new one must start its process, and replay the journal after its checkpoint. A [promotion](../backup-and-standby.md) has the same effect, since a standby site's publishers start only then.
 
 **Attempts.** None since [the warm-up is skipped](../feed-failover.md#not-fixed) in this case. The start of a process alone exceeds the
 limit, so more frequent checkpoints would not keep it. Some running process must already have the books, which is what another publisher is.
-Serving them from a replica would let subscribers delay matching. [Starting from a replica's snapshot](../day-length.md#publishers) bounds the replay, but a restart still took about 2 s at best.
+Only a replica is left. First-tier relays could fall back to it, but it would then poll thousands of books on its order path, with code that it has not compiled, so a double fault of the feeds would delay orders. [Starting from a replica's snapshot](../day-length.md#publishers) bounds the replay, but a restart still took about 2 s at best.
 
 **Test.** `PublisherNodeTest.shouldCatchUpInTimeAfterARestartOfAllPublishers`, an expected failure, shows the replay.
 

@@ -1,7 +1,7 @@
 # Bug 124: three books were late in a surge without faults
 
 Status: fixed by [confirmations on the reader's clock](../feed-freshness.md), and by a record of the generator's unread time. The tests are `SlowPathTest`, `FreshnessTest` and `FeedPromisesTest`.
-One part stays open as [bug 416](416-catch-up-after-paused-relays.md): while all relays are paused they send nothing, so the pause adds to a catch-up. The rest of this file is the investigation before that fix, and names the tests of that time.
+A pause of all relays was fixed later, as [bug 416](416-catch-up-after-paused-relays.md). The rest of this file is the investigation before those fixes; the tests that it calls expected failures now pass.
 
 **Found by.** A regression check with `wex load --profile surge --rate 1500000 --seconds 20 --subscribers 2500`.
 
@@ -38,7 +38,7 @@ makes the check [inconclusive](022-lenient-checks.md). For the relays, smaller c
 The best variant tolerates 50 ms more, for up to twice the pings of the slowest readers, and none holds at 600 ms. No window can hold for every pause: a
 relay that does not run sends nothing, and the reader then still needs the time to read its books.
 
-**Test.** `FeedPromisesTest.shouldPostponeADeadlineByExactlyThePauseOfTheRecorder`. For the relays,
+**Test.** `FeedPromisesTest.shouldPostponeADeadlineByExactlyTheUnreadTime`. For the relays,
 `SlowReaderCatchUpTest.shouldCatchUpWithinTheLimitIfAllRelaysPauseFor600Ms` is an expected failure. Over 64 timings of one simulated pause, the longest
 catch-up was 536 ms without it, and 684, 980 and 1,264 ms with one of 250, 500 and 600 ms. So the test pauses for 600 ms.
 

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** A shard gives up its journal by starting empty. So FIX gateways can be replaced once all remaining ones run with empty journals.
 
-**Test.** `RepeatedRecoveryIT.shouldReplaceTwoFixGatewaysOfAShardOnlyAfterTheThirdHasStartedEmpty`.
+**Test.** `RepeatedRecoveryIT.shouldReplaceTwoFixGatewaysOneByOneOnlyAfterTheRecoveryOfTheThird`.
 
 **Cost.** None.

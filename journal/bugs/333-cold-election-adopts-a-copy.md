@@ -12,6 +12,6 @@ journal, and halted the intact partition for reports that only the copy had made
 **Fix.** `epoch` stores the ID of the directory in which the replica last recovered (see bug 272). A replica whose files are from another directory is no candidate in a cold election if it has a saved epoch
 that both peers lack, although neither is damaged or emptied. Without the ID, the same journals result from one old disk and one lagging replica, which must resume.
 
-**Test.** `ForeignDataTest.shouldNotElectACopyThatContinuesTheJournalOfBothPeers`, and `shouldElectTheOnlyJournalWithAnEpochIfItIsNoCopyOrAPeerIsEmptied` for the limits.
+**Test.** `ForeignDataTest.shouldNotElectACopyThatContinuesTheJournalOfBothPeers`, and `shouldElectTheOnlyJournalWithAHistoryOnlyOnceAPeerHasItToo` for the limits.
 
 **Cost.** A set also waits if one directory was moved, a second is old and the third lags by an epoch. Not every copy has its own ID ([bug 356](356-copy-without-its-own-id.md)).

@@ -14,6 +14,6 @@ then serves the end. So does one on the next day, if the repeat omits `--partiti
 
 An unchanged repeat removes the partition with a warning, which is [bug 365](365-repeat-removes-partition-without-publishers.md).
 
-**Test.** `NextDayDeliveryIT.shouldNotRemoveAPartitionWithoutEndingItsItchSession` and `shouldFailOnlyOnceToRemoveAPartitionWhosePublishersAreDown`.
+**Test.** `NextDayDeliveryIT.shouldNotRemoveAPartitionWithoutEndingItsItchSession` and `shouldRemoveAPartitionWhosePublishersAreDownOnlyWhenTold`.
 
 **Cost.** One failure of `next-day` in that case.

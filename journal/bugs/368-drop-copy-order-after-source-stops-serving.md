@@ -12,6 +12,6 @@ before it was subscribed there again. The same could follow an unsubscription wh
 
 **Fix.** Every end of a subscription cancels the session's replays and announces the gap, and no status follows it.
 
-**Test.** In `ReplicaNodeTest`, `shouldAnnounceAGapWhenItStopsServing` and `shouldNotEndTheGapOfASessionThatWasUnsubscribedWhileItsReportsWereSkipped`.
+**Test.** In `ReplicaNodeTest`, `shouldEndTheLiveReportsWhenItStopsServing` and `shouldNotEndTheGapOfASessionThatWasUnsubscribedWhileItsReportsWereSkipped`.
 
 **Cost.** None.

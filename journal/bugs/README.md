@@ -358,3 +358,10 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [494](494-fix-pause-after-read.md) | fixed | A pause after a read hides the age of FIX orders |
 | [525](525-fix-orders-kept-behind-void-reports.md) | fixed | A promotion keeps FIX orders that their session calls closed |
 | [526](526-find-order-shows-a-void-fill.md) | fixed | `find-order` shows a FIX order's void fill as valid |
+| [555](555-fix-throughput-in-an-overload.md) | open | A FIX shard's throughput falls in an overload |
+| [570](570-former-primary-states-a-queue.md) | fixed | A former primary keeps a gateway's window closed |
+| [605](605-one-clock-offset-for-two-primaries.md) | fixed | `wex check` times an order by another primary's clock |
+| [610](610-late-catch-up-on-a-slow-edge-relay.md) | open | Subscribers of a slow edge relay catch up late |
+| [616](616-position-moves-back-before-notice.md) | fixed | A position moves back before its recovery notice is delivered |
+| [617](617-cold-election-forgets-a-history.md) | open | Repeated cold elections make a peer forget a history |
+| [618](618-gateway-forgets-a-lost-entry.md) | fixed | After a second restore, surviving reports are called void |

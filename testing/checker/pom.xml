@@ -18,6 +18,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.wakefield.wex</groupId>
       <artifactId>wex-protocol</artifactId>
       <version>${project.version}</version>

@@ -6,6 +6,6 @@ test=admin.ConfigPollerTest#shouldLetTheLeaseEndItsDurationAfterTheStartOfTheLas
 test=admin.site.SiteConfigsTest#shouldBecomeTheStandbyOfItsSuccessorDespiteALaterRevision \
   define_mutation keep-trading-beside-a-successor SiteConfigs \
   'other.generation() > site.generation()' 'false'
-test=PromotionScenarioTest#shouldStopAnOldSiteThatStillTradesOnceAMemberShowsItsSuccessorsToken \
+test=simulator.site.PromotionScenarioTest#shouldStopAnOldSiteThatStillTradesOnceAMemberShowsItsSuccessorsToken \
   define_mutation ignore-a-successors-token SiteTokens \
   'successorListener.accept(generation);' ''

@@ -1,10 +1,10 @@
 # The bugs that testing/simulator/check-mutations plants in this module, one at a time.
 
 # Sessions and retries
-test=gateway.GatewayRefusalTest#shouldNotTradeTheLibrarysResendOfAnOrderThatDiedWithAPausedGateway \
+test=gateway.forwarding.GatewayRefusalTest#shouldNotTradeTheLibrarysResendOfAnOrderThatDiedWithAPausedGateway \
   define_mutation log-in-without-the-highest-sent-id SessionConnection \
   'retryQueue.getHighestSentOrderId()' '0'
-test=gateway.GatewayRefusalTest#shouldNotTradeTheLibrarysResendOfAnOrderThatDiedWithAPausedGateway \
+test=gateway.forwarding.GatewayRefusalTest#shouldNotTradeTheLibrarysResendOfAnOrderThatDiedWithAPausedGateway \
   define_mutation name-unsent-orders-in-the-login SessionConnection \
   'retryQueue.getHighestSentOrderId()' 'retryQueue.getHighestOrderId()'
 
@@ -44,13 +44,16 @@ test=gateway.ClientLibraryTest#shouldNotCancelLaterOrdersWhenTheLibraryResendsAM
 define_mutation never-resubscribe FeedClient \
   'subscriptions.values().forEach(FeedClient.this::requestImage);' \
   'subscriptions.values().stream().filter(each -> !each.hasImage).forEach(FeedClient.this::requestImage);'
+test=marketdata.StaleMarkTest#shouldNotReturnToALaggingParent \
+  define_mutation return-to-a-lagging-parent FeedConnector \
+  'serverLagNs + roundTripNs < MoveSchedule.RECOVERY_LAG_NS' 'true'
 
 # Deadlines
-test=gateway.DeadlineTest#shouldCountADelayBeforeTheGatewayFromTheLibrarysSendTime \
+test=gateway.forwarding.DeadlineTest#shouldCountADelayBeforeTheGatewayFromTheLibrarysSendTime \
   define_mutation send-no-deadline DeadlineClock \
   'return gatewayClock.hasSample()' \
   'return false'
-test=gateway.DeadlineTest#shouldNotRefuseTheOrdersOfADistantMember \
+test=gateway.forwarding.DeadlineTest#shouldNotRefuseTheOrdersOfADistantMember \
   define_mutation count-distance-toward-the-deadline DeadlineClock \
   'arrivalOffsetNs - gatewayClock.toPeerTimeNs(0) + ' \
   ''

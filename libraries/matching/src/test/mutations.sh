@@ -60,9 +60,9 @@ define_mutation sweep-without-a-limit Matcher \
 define_mutation never-charge-sweeps RequestQueue \
   'sweepMeter.chargeSession(session);' ''
 define_mutation lose-the-sweep-debt-in-a-snapshot LimitsSection \
-  'session.sweepDebt.read(input);' 'new com.wakefield.wex.matching.sweep.SweepDebt(1).read(input);'
+  'session.sweepLimiter.read(input);' 'new com.wakefield.wex.matching.sweep.SweepRateLimiter(1).read(input);'
 define_mutation no-sweep-debt-of-the-partition SweepMeter \
-  'state.sweepDebt.addOrders(chargedCount,' 'state.sweepDebt.addOrders(0,'
+  'state.sweepLimiter.addOrders(chargedCount,' 'state.sweepLimiter.addOrders(0,'
 define_mutation no-total-order-limit MarketState \
   '- orderIndex.getOrderCount() ' ''
 
@@ -74,53 +74,53 @@ test=matching.OrderExtensionTest#shouldRestoreAttributesTheLatestOrderIdAndMembe
   define_mutation snapshot-no-member-names MemberNamesSection \
   'output.writeUTF(session.getMemberName());' 'output.writeUTF("");'
 # Auctions
-test=matching.AuctionRulesTest#shouldNotTradeAnOrderThatAMassCancelHasYetToRemove \
+test=matching.auction.AuctionRulesTest#shouldNotTradeAnOrderThatAMassCancelHasYetToRemove \
   define_mutation auction-with-covered-orders AuctionRunner \
   'massCanceler.removeCoveredOrders(book.getListingIndex(), stepSize)' '0'
-test=matching.AuctionRulesTest#shouldKeepTheFillsOfASequencedAuctionWhileOtherSymbolsTrade \
+test=matching.auction.AuctionRulesTest#shouldKeepTheFillsOfASequencedAuctionWhileOtherSymbolsTrade \
   define_mutation cancel-inside-an-auction RequestQueue \
   '} else if (isAuctionRunning(request)) {' '} else if (false) {'
-test=matching.AuctionRulesTest#shouldKeepTheFillsOfASequencedAuctionWhileOtherSymbolsTrade \
+test=matching.auction.AuctionRulesTest#shouldKeepTheFillsOfASequencedAuctionWhileOtherSymbolsTrade \
   define_mutation mass-cancel-inside-an-auction MassCanceler \
   'massCancel.nextListingIndex == state.auctions.running.listingIndex' 'false'
-test=matching.AuctionRulesTest#shouldDoubleTheCollarAfterEachExtension \
+test=matching.auction.AuctionRulesTest#shouldDoubleTheCollarAfterEachExtension \
   define_mutation open-a-crossed-book AuctionRunner \
   'pricer.leavesBookCrossed()' 'false'
-test=matching.AuctionRulesTest#shouldChooseTheHighestPriceWithABuySurplus \
+test=matching.auction.AuctionRulesTest#shouldChooseTheHighestPriceWithABuySurplus \
   define_mutation lowest-price-with-a-buy-surplus AuctionPricer \
   'Math.max(highestWithBuySurplus, price)' 'highestWithBuySurplus == NO_PRICE ? price : highestWithBuySurplus'
 
 # Trade breaks
-test=matching.TradeBreakTest#shouldMoveTheCollarBackToTheLastUnbrokenTrade \
+test=matching.trade.TradeBreakTest#shouldMoveTheCollarBackToTheLastUnbrokenTrade \
   define_mutation keep-the-price-of-a-broken-trade OrderBook \
   'tradeBreak.tradeNumber() == getLastTradeNumber()' 'tradeBreak.tradeNumber() == tradeCount'
-test=matching.TradeBreakTest#shouldIgnoreABreakThatPrecedesAnotherInItsLookupButNotInTheJournal \
+test=matching.trade.TradeBreakTest#shouldIgnoreABreakThatPrecedesAnotherInItsLookupButNotInTheJournal \
   define_mutation apply-an-outdated-break TradeBreaker \
   'tradeBreak.breakCount() != state.brokenMatchIds.size()' 'false'
 
 # Price bands
-test=matching.PriceBandsTest#shouldNeitherTradeNorRestThroughABand \
+test=matching.volatility.PriceBandsTest#shouldNeitherTradeNorRestThroughABand \
   define_mutation trade-through-a-band Protections \
   'Math.min(bandKey, ' 'Math.min(PriceTrie.MAX_KEY, '
-test=matching.PriceBandsTest#shouldIgnoreOddLotsAndHoldAReferenceForThirtySeconds \
+test=matching.volatility.PriceBandsTest#shouldIgnoreOddLotsAndHoldAReferenceForThirtySeconds \
   define_mutation move-the-bands-at-once PriceBands \
   'MILLISECONDS.toNanos(rules.holdMs())' '0'
-test=matching.PriceBandsTest#shouldCancelInStepsWhatAMovedBandHasPassedAndTradeNothingMeanwhile \
+test=matching.volatility.PriceBandsTest#shouldCancelInStepsWhatAMovedBandHasPassedAndTradeNothingMeanwhile \
   define_mutation trade-while-a-band-cancels Matcher \
   'reason == Reason.NONE && !isBusy' 'reason == Reason.NONE'
 
 # Reserve and hidden orders
-test=matching.HiddenSharesTest#shouldTradeEachNewSliceBehindTheDisplayedOrdersAndHiddenSharesLast \
+test=matching.hidden.HiddenSharesTest#shouldTradeEachNewSliceBehindTheDisplayedOrdersAndHiddenSharesLast \
   define_mutation hidden-orders-first Matcher \
   'BookSide.getBestKey(request.hiddenSide) < BookSide' 'BookSide.getBestKey(request.hiddenSide) <= BookSide'
-test=matching.HiddenSharesTest#shouldPublishNoChangeOfTheSharesThatAreNotDisplayed \
+test=matching.hidden.HiddenSharesTest#shouldPublishNoChangeOfTheSharesThatAreNotDisplayed \
   define_mutation publish-a-cancel-of-the-reserve OrderQueues \
   'reserves.getSlice(order), sliceQuantity)' 'reserves.getSlice(order), quantity)'
-test=matching.HiddenSharesTest#shouldFillDisplayedThenReserveThenHiddenSharesInAnAuction \
+test=matching.hidden.HiddenSharesTest#shouldFillDisplayedThenReserveThenHiddenSharesInAnAuction \
   define_mutation rank-a-renewed-slice-as-displayed AuctionSide \
   'state.auctions.running.lastExchangeOrderId' 'Long.MAX_VALUE'
 
 # Rule 201
-test=matching.ShortSaleRestrictionTest#shouldRejectAShortSaleAtTheBestBidAfterAFallOfTenPercent \
+test=matching.volatility.ShortSaleRestrictionTest#shouldRejectAShortSaleAtTheBestBidAfterAFallOfTenPercent \
   define_mutation replace-a-short-sale-down-to-the-bid Matcher \
   'OrderExtensions.isShortSale(order)' 'false'

@@ -17,7 +17,7 @@ test=ReplicationScenarioTest#shouldNotVoteForAJournalThatLacksAnUnsyncedSavedEnt
   '.compareTo(storage.getJournalEnd())' '.compareTo(storage.getSyncer().getSyncedEnd())'
 define_mutation overwrite-the-unwritten-backlog Journal \
   'getWrittenPosition() > maxBacklog;' 'getWrittenPosition() < 0;'
-test=replication.DiskFaultTest#shouldNotCountEntriesThatAFailedSyncLeftInThePageCache \
+test=replication.storage.DiskFaultTest#shouldNotCountEntriesThatAFailedSyncLeftInThePageCache \
   define_mutation trust-the-page-cache-after-a-failed-sync Journal \
   'rewriteEntries(durablePosition);' ''
 define_mutation vote-before-the-epoch-is-synced Election \
@@ -57,7 +57,7 @@ test=StalledDiskScenarioTest#shouldNotReplyWhileOnlyOneBackupHasSyncedAnOrder \
 test=replication.consensus.QuorumTest \
   define_mutation save-beyond-the-own-journal Quorum \
   'secondPosition), ownEndPosition)' 'secondPosition), Long.MAX_VALUE)'
-test=replication.SlowDiskTest#shouldStepDownWithoutAWriteWhenTheBacklogIsFull \
+test=replication.storage.SlowDiskTest#shouldStepDownWithoutAWriteWhenTheBacklogIsFull \
   define_mutation stay-primary-with-a-full-backlog PrimaryRole \
   'stepDown("the disk is too slow");' ''
 define_mutation count-an-unwritten-copy JournalSyncer \
@@ -72,7 +72,8 @@ test=ReplicationScenarioTest#shouldNotElectAReplicaThatLostItsTailWhileTheFullCo
   '|| !state.isRecovering())' '|| true)'
 define_mutation vote-for-a-shorter-journal Election \
   '&& compareJournals(request) >= 0' ''
-define_mutation vote-twice-in-an-epoch Election \
+test=replication.consensus.SplitVoteTest \
+  define_mutation vote-twice-in-an-epoch Election \
   'request.epoch() > state.getEpoch()' 'request.epoch() >= state.getEpoch()'
 test=ReplicationScenarioTest#shouldIgnoreALateHandoverAfterVotingForAnotherReplica \
   define_mutation take-over-after-voting Election \
@@ -83,7 +84,7 @@ define_mutation trust-the-disk-at-start ReplicaState \
   'role = ReplicaRole.RECOVERING;' 'role = ReplicaRole.BACKUP;'
 define_mutation recover-before-catching-up BackupRole \
   'recoveryPosition = candidate' 'recoveryPosition = 0 * candidate'
-test=gateway.QueueLimitTest#shouldRefuseAtOnceWhileTheOnlyBackupCannotFinishItsRecovery \
+test=gateway.forwarding.QueueLimitTest#shouldRefuseAtOnceWhileTheOnlyBackupCannotFinishItsRecovery \
   define_mutation recover-from-one-answer BackupRole \
   '!isEpochConfirmed()' 'false'
 define_mutation never-step-down PrimaryRole \
@@ -96,35 +97,41 @@ define_mutation win-a-cold-election-with-two-votes Election \
   'peerSet.getPeers().stream().filter(Peer::hasAnswered).map(Peer::getStatus)'
 
 # Restarts and rollbacks
-test=replication.RestartAvailabilityTest#shouldResumeAfterCleanStopsWhileAnotherReplicaIsDown \
+test=replication.consensus.RestartAvailabilityTest#shouldResumeAfterCleanStopsWhileAnotherReplicaIsDown \
   define_mutation recover-after-a-clean-stop ReplicaProtocol \
   'cleanRestart.returnFinalState(peer);' ''
-test=replication.RestartAvailabilityTest#shouldNotResumeAfterACleanStopWithAnOldDisk \
+test=replication.consensus.RestartAvailabilityTest#shouldNotResumeAfterACleanStopWithAnOldDisk \
   define_mutation resume-with-an-old-disk CleanRestart \
   'if (!hasSameJournal)' 'if (false)'
-test=replication.RestartAvailabilityTest#shouldNotResumeTwiceFromTheImageOfOneCleanStop \
+test=replication.consensus.RestartAvailabilityTest#shouldNotResumeTwiceFromTheImageOfOneCleanStop \
   define_mutation return-a-final-state-twice CleanRestart \
   'finalStatesByPeer.remove(peer)' 'finalStatesByPeer.get(peer)'
 test=ReplicationScenarioTest#shouldNotElectAReplicaThatLostItsTailWhileTheFullCopyIsPaused \
   define_mutation vote-as-the-proxy-of-a-silent-peer Election \
   'canVoteAsProxyFor(candidate, request));' 'state.isRecovering());'
-test=replication.RestartAvailabilityTest#shouldNotVoteAsAProxyForAJournalThatIsBehindTheOtherPeers \
+test=replication.consensus.RestartAvailabilityTest#shouldNotVoteAsAProxyForAJournalThatIsBehindTheOtherPeers \
   define_mutation vote-as-a-proxy-for-a-shorter-journal Election \
   '!status.journalEnd().isAfter(candidateEnd)' 'true'
-test=replication.RestartAvailabilityTest#shouldElectAnotherPrimaryWhileTheStartRecordOfTheFirstStalls \
+test=replication.consensus.RestartAvailabilityTest#shouldElectAnotherPrimaryWhileTheStartRecordOfTheFirstStalls \
   define_mutation stay-primary-with-a-stalled-start-record Storage \
   '|| startRecord.isStalled(nowNs)' ''
-test=replication.RollbackTest \
+test=replication.consensus.RollbackTest \
   define_mutation keep-a-seen-entry-from-the-primary ReplicaProtocol \
   'rollbackDetector.sendUnconfirmedEntry(connection);' ''
 
 # Storage
-test=replication.ReplacedFileTest#shouldRebuildWhenTheCurrentOutputSegmentIsDeleted \
+test=replication.storage.ReplacedFileTest#shouldRebuildWhenTheCurrentOutputSegmentIsDeleted \
   define_mutation write-to-an-unlinked-segment CurrentSegment \
   'file.isUnlinked()' 'false'
 test=replication.log.OutputLogTest \
   define_mutation pad-over-later-output OutputLog \
   'WriteMode.DIRECT' 'WriteMode.DIRECT_PADDED'
+test=replication.log.OutputLogTest#shouldCacheEveryDeferredRecordAndFreeTheMemoryAfterTheSurge \
+  define_mutation recycle-unwritten-output GrowableCache \
+  'Math.max(writtenPosition, endPosition - getCapacity())' 'endPosition'
+test=replication.log.OutputLogTest#shouldWriteDespiteSlowSyncsBeforeTheBacklogIsFull \
+  define_mutation defer-output-without-a-limit OutputLog \
+  'backlog > maxDeferredBacklog' 'false'
 define_mutation ignore-record-checksums RecordBuffer \
   'return (int) crc.getValue();' 'return 0;'
 define_mutation never-backfill-history LogRepairer \
@@ -133,13 +140,13 @@ define_mutation never-backfill-history LogRepairer \
 # Trading days
 define_mutation start-each-day-cold Replica \
   'conditions.startsRecovered(options)' 'false'
-test=replication.NextDayTest#shouldNotOpenADayWithAReplicaThatWasRecovering \
+test=replication.storage.NextDayTest#shouldNotOpenADayWithAReplicaThatWasRecovering \
   define_mutation enter-a-day-recovered-after-recovering Replica \
   'state.isRecovering() ? Optional.empty()' 'false ? Optional.empty()'
-test=replication.NextDayTest#shouldNotStayRecoveredWhenItStartsTheSameDayAgain \
+test=replication.storage.NextDayTest#shouldNotStayRecoveredWhenItStartsTheSameDayAgain \
   define_mutation stay-recovered-on-the-same-day StartConditions \
   'previous.day().precedes(options.day())' 'true'
-test=replication.NextDayTest#shouldNotStayRecoveredAsAnotherGeneration \
+test=replication.storage.NextDayTest#shouldNotStayRecoveredAsAnotherGeneration \
   define_mutation stay-recovered-as-another-generation StartConditions \
   'previous.getOwnGeneration() == options.getOwnGeneration()' 'true'
 test=replication.StartConditionsTest#shouldStayRecoveredOnlyAsTheSameReplicaOfTheSameSet \
@@ -147,7 +154,7 @@ test=replication.StartConditionsTest#shouldStayRecoveredOnlyAsTheSameReplicaOfTh
   'previous.setName().equals(options.setName())' 'true'
 define_mutation delete-a-day-before-its-copy-is-durable DataRollover \
   'target.syncDirectory();' ''
-test=replication.NextDayTest#shouldKeepThePreviousDayThroughAPowerLossAtEachStepOfARolloverToAnotherDevice \
+test=replication.storage.NextDayTest#shouldKeepThePreviousDayThroughAPowerLossAtEachStepOfARolloverToAnotherDevice \
   define_mutation copy-a-day-without-a-sync DataRollover \
   'copy.sync();' ''
 
@@ -158,61 +165,67 @@ define_mutation accept-another-partition DataIdentity \
   '!equals(expected)' '!day.equals(expected.day)'
 define_mutation refuse-an-earlier-day DataDirectory \
   'stored.day().precedes(expected.day())' 'false'
-test=replication.ForeignDataTest#shouldNotBeginTheDayAgainOnThreeEmptyDisks \
+test=replication.storage.ForeignDataTest#shouldNotBeginTheDayAgainOnThreeEmptyDisks \
   define_mutation forget-that-the-day-has-begun StartRecord \
   'hadStarted || writeStarted' 'writeStarted'
-test=replication.ForeignDataTest#shouldServeNothingUntilTheStartOfTheDayIsRecorded \
+test=replication.storage.ForeignDataTest#shouldServeNothingUntilTheStartOfTheDayIsRecorded \
   define_mutation serve-before-the-start-is-recorded StartRecord \
   'return durable;' 'return true;'
-test=replication.ForeignDataTest#shouldElectNoPrimaryWhoseJournalEndsBeforeARecordedSavedPosition \
+test=replication.storage.ForeignDataTest#shouldElectNoPrimaryWhoseJournalEndsBeforeARecordedSavedPosition \
   define_mutation elect-a-journal-short-of-a-saved-position ColdElectionGuard \
   '|| savedPosition > ownEnd.position()' ''
-test=replication.ForeignDataTest#shouldNotFollowACopyThatHasTheSameEpochWithOtherEntries \
+test=replication.storage.ForeignDataTest#shouldNotFollowACopyThatHasTheSameEpochWithOtherEntries \
   define_mutation follow-without-comparing-checksums TruncationGuard \
   '!storage.getJournal().getIndex().matchesFirstChecksum(epoch, primaryChecksum)' 'false'
-test=replication.ForeignDataTest#shouldNotTruncateBelowTheRecordedSavedPositionForACopy \
+test=replication.storage.ForeignDataTest#shouldNotTruncateBelowTheRecordedSavedPositionForACopy \
   define_mutation truncate-recorded-entries TruncationGuard \
   'position < savedPosition' 'false'
-test=replication.ForeignDataTest#shouldNotTruncateAnEpochWithInputsAlthoughNothingIsRecorded \
+test=replication.storage.ForeignDataTest#shouldNotTruncateAnEpochWithInputsAlthoughNothingIsRecorded \
   define_mutation truncate-an-epoch-with-inputs TruncationGuard \
   'entry.getPayloadLength() > 0' 'false'
 define_mutation record-unsaved-entries-as-saved Storage \
   'Math.min(savedPosition, syncer.getSyncedPosition())' 'syncer.getSyncedPosition()'
-test=replication.ForeignDataTest#shouldRefuseASingleForeignSegment \
+test=replication.storage.ForeignDataTest#shouldRefuseASingleForeignSegment \
   define_mutation accept-a-foreign-segment DataDirectory \
   'segments.requireIdentity(identity);' ''
-test=replication.ForeignDataTest#shouldRefuseAForeignSnapshot \
+test=replication.storage.ForeignDataTest#shouldRefuseAForeignSnapshot \
   define_mutation accept-a-foreign-snapshot SnapshotStore \
   'identity != null && header.identity().isPresent()' 'false'
-test=replication.ForeignDataTest#shouldNotBeginTheDayAgainOnThreeEmptyDisks \
+test=replication.storage.ForeignDataTest#shouldNotBeginTheDayAgainOnThreeEmptyDisks \
   define_mutation skip-the-sync-of-the-start-record StartRecord \
   'file.sync();' ''
-test=replication.ForeignDataTest#shouldKeepTheUnsavedEntriesThatItRemoves \
+test=replication.storage.ForeignDataTest#shouldKeepTheUnsavedEntriesThatItRemoves \
   define_mutation discard-removed-entries TruncationGuard \
   'file.write(ByteBuffer.wrap(bytes), entry.getPosition() - position);' ''
 
 # Histories
-test=replication.ForeignDataTest#shouldNotElectACloneOfAWholeMachine \
+test=replication.storage.ForeignDataTest#shouldNotElectACloneOfAWholeMachine \
   define_mutation elect-an-unknown-history ColdElectionGuard \
   'status.historyIds().contains(chain.getLastId())' 'true'
-test=replication.ForeignDataTest#shouldElectAJournalWhoseLastHistoryThePeersKnowOnlyFromTheirVotes \
+test=replication.storage.ForeignDataTest#shouldElectAJournalWhoseLastHistoryThePeersKnowOnlyFromTheirVotes \
   define_mutation forget-the-voted-history ReplicaState \
   'votedHistoryId = historyId;' ''
-test=replication.RollbackTest#shouldHaltWhateverTheEpochOfTheLostEntry \
+test=replication.consensus.RollbackTest#shouldHaltWhateverTheEpochOfTheLostEntry \
   define_mutation ignore-the-history-of-a-seen-entry SavedEntry \
   'index.getHistoryChain().getIdAt(end.lastEpoch()) == getHistoryId()' 'true'
-test=replication.ForkPositionTest#shouldProposeTheEndOfTheBackupIfTwoColdStartsPrecedeTheNumberOfTheLostEpoch \
+test=replication.recovery.ForkPositionTest#shouldProposeTheEndOfTheBackupIfTwoColdStartsPrecedeTheNumberOfTheLostEpoch \
   define_mutation propose-entries-after-a-fork RecoveryEvidence \
   'fork -> !includesFork' 'fork -> false'
-test=replication.log.ValueFileTest#shouldNotChangeTheLengthOfAnEarlierReleasesFileWithAnUnsyncedWrite \
+test=replication.metadata.ValueFileTest#shouldNotChangeTheLengthOfAnEarlierReleasesFileWithAnUnsyncedWrite \
   define_mutation grow-a-value-file-in-place ValueFile \
   'bytes.limit() < SECTOR_LENGTH' 'false'
+test=replication.recovery.RecoveryTest#shouldElectNoPrimaryIfOneOfTwoEmptiedReplicasIsRestoredFromABackup \
+  define_mutation take-a-restored-journal-for-a-lagging-one ExternalSavedEnd \
+  'startRecord.hasStarted() ?' 'false ?'
+test=replication.recovery.RecoveryEvidenceTest#shouldOfferEverySavedEntryOfTheOnlyJournalAsItsTail \
+  define_mutation offer-no-undecidable-tail RecoveryEvidence \
+  ': findValidPosition(journal);' ': findSavedPosition(journal);'
 
 # Overload
-test=gateway.QueueLimitTest#shouldRefuseAtOnceWhileNoBackupIsRunning \
+test=gateway.forwarding.QueueLimitTest#shouldRefuseAtOnceWhileNoBackupIsRunning \
   define_mutation sequence-orders-without-a-backup Replica \
   'peer.isAlive(loop.getNowNs()) && !peer.hasRole(ReplicaRole.RECOVERING)' 'true'
-test=gateway.QueueLimitTest#shouldRefuseAtOnceWhileTheOnlyBackupCannotFinishItsRecovery \
+test=gateway.forwarding.QueueLimitTest#shouldRefuseAtOnceWhileTheOnlyBackupCannotFinishItsRecovery \
   define_mutation count-a-recovering-replica-as-a-backup Replica \
   '&& !peer.hasRole(ReplicaRole.RECOVERING)' ''
 
@@ -233,32 +246,38 @@ test=ReplicationScenarioTest#shouldKeepAllReportsWhenBothBackupsInstallSnapshots
 # Followers
 define_mutation publish-unsaved-entries FollowerServer \
   'replica::getSavedPosition' 'replica::getEndPosition'
-test=replication.BackupTest#shouldCopyASnapshotAndEveryCommittedEntryDurablyAndStopTheShardsFirst \
+test=replication.backup.BackupTest#shouldCopyASnapshotAndEveryCommittedEntryDurablyAndStopTheShardsFirst \
   define_mutation back-up-a-shard-ahead-of-its-partition ClusterBackup \
   'List.of(fixShards, partitions)' 'List.of(partitions, fixShards)'
-test=replication.StandbyTest#shouldSetAsideEntriesThatARecoveryOfTheActiveSiteHasVoided \
+test=replication.consensus.StandbyTest#shouldSetAsideEntriesThatARecoveryOfTheActiveSiteHasVoided \
   define_mutation keep-a-standbys-void-entries StandbyReplica \
   'loop.execute(StandbyReplica.this::stopFollowing);' ''
 
 # History
-test=replication.EarlyReadinessTest#shouldBeReadyWithoutTheHistoryOnlyWhileBothPeersHaveIt \
+test=replication.consensus.EarlyReadinessTest#shouldBeReadyWithoutTheHistoryOnlyWhileBothPeersHaveIt \
   define_mutation be-ready-beside-the-only-history Replica \
   'peer.getStatus().hasHistory()' 'true'
-test=replication.RecoveryFromSnapshotTest#shouldNotCountTheSnapshotOfAReplicaThatLacksAnOlderSegment \
+test=replication.recovery.RecoveryFromSnapshotTest#shouldNotCountTheSnapshotOfAReplicaThatLacksAnOlderSegment \
   define_mutation recover-from-a-snapshot-without-history StoredLogs \
   'return position == endPosition;' 'return true;'
 
 # The primary's share of matching
-test=gateway.OverloadDelayTest#shouldDrainTheBacklogOfAPrimaryThatSendsReports \
+test=gateway.forwarding.OverloadDelayTest#shouldDrainTheBacklogOfAPrimaryThatSendsReports \
   define_mutation apply-one-slice-at-the-primary ReplicaProtocol \
   'applier.getPosition() < endPosition' 'false'
-test=gateway.OverloadDelayTest#shouldSequenceTheBacklogOfAPausedPrimaryBeforeMatchingIt \
+test=gateway.forwarding.OverloadDelayTest#shouldMatchMorePerIterationWhenThePrimarysBacklogIsLarger \
+  define_mutation ignore-the-backlog-of-a-lagging-primary ReplicaProtocol \
+  'backlogLength / LAGGING_BACKLOG_DIVISOR' '0'
+test=gateway.forwarding.OverloadDelayTest#shouldMatchMorePerIterationWhenThePrimarysBacklogIsLarger \
+  define_mutation ignore-the-backlog-of-a-replying-primary ReplicaProtocol \
+  'backlogLength / BACKLOG_DIVISOR' '0'
+test=gateway.forwarding.OverloadDelayTest#shouldSequenceTheBacklogOfAPausedPrimaryBeforeMatchingIt \
   define_mutation apply-two-slices-at-the-primary ReplicaProtocol \
   'workCount += applySavedEntries();' \
   'workCount += storage.applyUpTo(state.getSavedPosition()) + storage.applyUpTo(state.getSavedPosition());'
-test=PromotionScenarioTest#shouldNameEveryLostReportAfterTheLossOfASiteWithACrashAtEachStep \
+test=simulator.site.PromotionScenarioTest#shouldNameEveryLostReportAfterTheLossOfASiteWithACrashAtEachStep \
   define_mutation take-an-interrupted-promotion-for-the-last-entry FencedJournal \
   'forks.addFirst(entry.get());' ''
-test=BackupScenarioTest \
+test=simulator.site.BackupScenarioTest \
   define_mutation restore-without-syncing-the-copies StoredLogs \
   'output.sync();' ''

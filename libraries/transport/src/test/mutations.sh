@@ -10,11 +10,11 @@ test=testsupport.HandshakeTest#shouldRefuseANodeOfAnotherDayOrReplicaSetByName \
   'replicaSet.equals(other.replicaSet)' 'true'
 
 # Overload
-test=gateway.DeadlineTest#shouldRefuseNothingWhileAMachineIsStoppedHalfOfTheTime \
+test=gateway.forwarding.DeadlineTest#shouldRefuseNothingWhileAMachineIsStoppedHalfOfTheTime \
   define_mutation count-a-pause-as-waiting RunningClock \
   'if (nowNs > pauseStartNs)' \
   'if (nowNs < 0)'
-test=gateway.DeadlineTest#shouldLetOnlyTheFirstOrdersOfAStallOfBothBackupsWaitItOut \
+test=gateway.forwarding.DeadlineTest#shouldLetOnlyTheFirstOrdersOfAStallOfBothBackupsWaitItOut \
   define_mutation forward-into-a-stall QueueDelayController \
   'return getOldestAgeNs(nowNs) - pathDelayNs > MAX_QUEUED_NS;' 'return false;'
 test=testsupport.FlushPolicyTest#shouldHoldOutputBackForLessThanTheQueueLimitAtAnyLoadAndDistance \
@@ -23,3 +23,9 @@ test=testsupport.FlushPolicyTest#shouldHoldOutputBackForLessThanTheQueueLimitAtA
 test=testsupport.FlushPolicyTest#shouldCombineWritesOfManyConnectionsOnAFastNetwork \
   define_mutation never-write-held-output FlushScheduler \
   'deadlineNs = Math.min(deadlineNs, dueNs);' ''
+test=testsupport.ArrivalEstimatorTest#shouldKeepTheAgeOfWhatFollowsAFullCongestionWindowOnce \
+  define_mutation date-input-behind-a-congestion-window-anew ArrivalEstimator \
+  'if (awaitsRefill) {' 'if (false) {'
+test=gateway.forwarding.OrderAgeTest#shouldRefuseAnOrderWhoseGatewayPausedBeforeItsWriteJustAfterItsLinkBecameFast \
+  define_mutation excuse-an-earlier-path-delay PeerClock \
+  'return localTimeNs + offsetNs;' 'return localTimeNs + offsetNs + 15_000_000;'

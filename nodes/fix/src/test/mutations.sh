@@ -6,31 +6,40 @@ test=fix.FailoverTest#shouldMassCancelBeforeTheReplayOfAShardWithAnEarlierClock 
   '.firstLoginNumber(firstLoginNumber)' '.firstLoginNumber(0)'
 
 # Overload
-test=fix.OverloadTest#shouldNotForwardAnOrderThatExpiredWhileItWasSaved \
+test=fix.session.SaturatedShardTest#shouldSpreadTheReadsOfABurstOverSeveralIterations \
+  define_mutation read-all-fix-members-in-each-iteration ReadScheduler \
+  'state == State.IDLE && remainingSliceNs <= 0' 'state == null'
+test=fix.session.FloodTest#shouldAcceptTheOrdersOfAnotherSessionIfReadingIsExpensive \
+  define_mutation charge-a-fix-flood-the-whole-slice ReadScheduler \
+  'SLICE_NS / 2' 'SLICE_NS * 2'
+test=fix.session.OverloadTest#shouldNotForwardAnOrderThatExpiredWhileItWasSaved \
   define_mutation forward-old-fix-orders SessionServer \
   'admission.admitSavedOrder(waitNs)' '0 * admission.admitSavedOrder(waitNs)'
-test=fix.OverloadTest#shouldReportTheWaitInTheShardAndAddItToTheWaitAtTheOrderGateway \
+test=fix.session.OverloadTest#shouldReportTheWaitInTheShardAndAddItToTheWaitAtTheOrderGateway \
   define_mutation forget-the-deadline-in-a-fix-shard NativeLink \
   '.deadlineNs(gatewayDeadlineNs)' ''
-test=fix.OverloadTest#shouldReportTheWaitAtASlowPrimaryWithTheDefaultAllowance \
+test=fix.session.OverloadTest#shouldReportTheWaitAtASlowPrimaryWithTheDefaultAllowance \
   define_mutation forget-the-wait-in-a-fix-shard NativeLink \
   '.queuedUs(queuedUs)' '.queuedUs(0)'
-test=fix.OverloadTest#shouldRefuseOrdersButNotCancelsThatWaitedInThePausedProxyOfABackup \
+test=fix.session.OverloadTest#shouldRefuseOrdersButNotCancelsThatWaitedInThePausedProxyOfABackup \
   define_mutation forget-the-wait-in-a-fix-proxy SocketProxy \
   'member.getArrivalNs()' 'loop.getNowNs()'
 test=fix.FailoverTest#shouldAnswerBusyForAnOrderThatWasSentToAPausedPrimaryAfterTheTakeover \
   define_mutation trade-an-order-that-a-fix-engine-resends SessionProtocol \
   'fields.getEpochMilli(FIX44Tags.OrigSendingTime) <= logonTimeMs' 'false' \
   'Headers.getResendAgeNs(fields, gapTimeMs)' '0'
-test=fix.ResentOrderTest#shouldAnswerBusyForALateResendThatKeepsItsSendingTime \
+test=fix.session.ResentOrderTest#shouldAnswerBusyForALateResendThatKeepsItsSendingTime \
   define_mutation forget-the-age-of-a-fix-resend SessionProtocol \
   'Headers.getResendAgeNs(fields, gapTimeMs)' '0'
+test=fix.session.SyncedOverloadTest#shouldNotCountTheTimeSinceTheLastOrderAsTheWaitOfACancel \
+  define_mutation date-a-fix-cancel-like-the-last-order SessionServer \
+  'long waitNs = isCancel ? 0 : admission.measureSavedOrder();' 'long waitNs = isCancel ? 60_000_000 : admission.measureSavedOrder();'
 
 # Session protocol
-test=fix.SequenceGapTest#shouldExecuteACancelFromTheGapBeforeConfirmingALogout \
+test=fix.session.SequenceGapTest#shouldExecuteACancelFromTheGapBeforeConfirmingALogout \
   define_mutation confirm-a-fix-logout-behind-a-gap SessionProtocol \
   'msgSeqNum < session.getNextInboundSeqNum()' 'true'
-test=fix.SequenceGapTest#shouldCountAResentSessionMessageOnlyForItsNumber \
+test=fix.session.SequenceGapTest#shouldCountAResentSessionMessageOnlyForItsNumber \
   define_mutation execute-a-resent-fix-session-message SessionProtocol \
   'isNeverResent(msgType) &&' 'false && isNeverResent(msgType) &&'
 
@@ -40,13 +49,13 @@ test=fix.OrderAttributesTest#shouldResendTheFieldsFromDiskAndKeepThemThroughARes
   'output.write(buffer.byteArray(), 0, length);' 'output.write(new byte[length]);'
 
 # Void fills and routes
-test=fix.VoidFillTest#shouldCancelTheVoidFillsOfBothSidesBeforeTheirOrders \
+test=fix.state.VoidFillTest#shouldCancelTheVoidFillsOfBothSidesBeforeTheirOrders \
   define_mutation keep-a-void-fix-fill-in-its-order TradeCancelProcessor \
   'current.filledQuantity() - fill.quantity()' 'current.filledQuantity()'
 test=fix.state.RecoveryNoticeTest#shouldCancelEachFillOnceInRepeatedRecoveriesAndThroughSnapshots \
   define_mutation cancel-a-void-fix-fill-twice FillLog \
   'entries.truncate(start + ENTRY_LENGTH);' ''
-test=fix.RoutingTest#shouldDeliverEachReportToItsFirmAfterAFailoverAndInAResend \
+test=fix.session.RoutingTest#shouldDeliverEachReportToItsFirmAfterAFailoverAndInAResend \
   define_mutation forget-the-fix-routes-at-a-failover ActiveSession \
   'state.listRoutes()' 'List.of()'
 

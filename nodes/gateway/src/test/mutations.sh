@@ -11,13 +11,13 @@ define_mutation skip-missed-reports ReportStream \
   'reportSequence == nextSequence' 'reportSequence >= nextSequence'
 
 # Logins
-test=gateway.GatewayRefusalTest#shouldNotAcceptARefusedIdOnANewConnection \
+test=gateway.forwarding.GatewayRefusalTest#shouldNotAcceptARefusedIdOnANewConnection \
   define_mutation drop-the-highest-sent-id-of-a-login MemberLogin \
   '.highestSentOrderId(highestSentOrderId)' '.highestSentOrderId(0)'
-test=gateway.LoginConfirmationTest#shouldApplyAClosedLoginOnlyWhereItWasConfirmed \
+test=gateway.session.LoginConfirmationTest#shouldApplyAClosedLoginOnlyWhereItWasConfirmed \
   define_mutation list-no-unconfirmed-partition MemberLogin \
   'index -> !routes[index].isConfirmed()' 'index -> false'
-test=gateway.TakeoverTest#shouldNotEndASuccessorForAClosedLoginThatIsResentToANewPrimary \
+test=gateway.session.TakeoverTest#shouldNotEndASuccessorForAClosedLoginThatIsResentToANewPrimary \
   define_mutation resend-a-closed-login PartitionLogins \
   'forwarder.disableForwardedLogin(login.token());' ''
 test=MaintenanceScenarioTest#shouldMoveMembersOffEachDrainedGatewayWithoutLosingAnOrder \
@@ -25,7 +25,7 @@ test=MaintenanceScenarioTest#shouldMoveMembersOffEachDrainedGatewayWithoutLosing
   '!login.forwardsQueries()' 'true'
 
 # Cancels and limits
-test=gateway.QueueLimitTest#shouldNotLetARefusedOrderTakeEffectAfterItsCancelIsAnswered \
+test=gateway.forwarding.QueueLimitTest#shouldNotLetARefusedOrderTakeEffectAfterItsCancelIsAnswered \
   define_mutation forget-the-ids-of-refused-orders RequestRouter \
   'Math.max(message.highestSentOrderId(), highestSentOrderIds[partition])' 'message.highestSentOrderId()'
 test=gateway.ClientLibraryTest#shouldNotTradeARetryOfAnOrderThatItsCancelHasWithdrawn \
@@ -35,28 +35,31 @@ test=gateway.ClientLibraryTest#shouldNotTradeARetryOfAnOrderThatItsCancelHasWith
 # Overload
 define_mutation refuse-cancels PendingInputQueue \
   'Requests.isCancel(' 'java.util.Objects.isNull('
-test=gateway.QueueLimitTest#shouldRefuseAnOrderButNoCancelFromTheSocketOfAPausedGateway \
+test=gateway.forwarding.QueueLimitTest#shouldRefuseAnOrderButNoCancelFromTheSocketOfAPausedGateway \
   define_mutation ignore-the-wait-in-a-members-socket MemberConnection \
   'frame.decode(requestDecoder), connection.getArrivalNs()' 'frame.decode(requestDecoder), loop.getNowNs()'
-test=gateway.CancelFloodTest#shouldNotAgeOtherMembersOrdersWhileReadingAFlood \
+test=gateway.forwarding.WriteTimeTest#shouldNotCountTheWaitBeforeTheWriteAsAQueue \
+  define_mutation ignore-a-members-write-time MemberConnection \
+  'Math.max(connection.getQueueStartNs(), statedArrivalNs)' 'connection.getQueueStartNs()'
+test=gateway.forwarding.CancelFloodTest#shouldNotAgeOtherMembersOrdersWhileReadingAFlood \
   define_mutation read-a-flood-without-a-quota MemberConnection \
   'connection.enableReadQuota();' ''
-test=gateway.DeadlineTest#shouldRefuseExactlyTheOrdersThatAPauseHasKeptPastTheirDeadline \
+test=gateway.forwarding.DeadlineTest#shouldRefuseExactlyTheOrdersThatAPauseHasKeptPastTheirDeadline \
   define_mutation forget-the-deadline-of-a-forwarded-order InputWindow \
   'toPeerTimeNs(deadlineNs)' \
   'toPeerTimeNs(Long.MAX_VALUE / 2)'
-test=gateway.DeadlineTest#shouldForwardToASilentPrimaryUntilTheOldestInputIsPastItsDeadline \
+test=gateway.forwarding.DeadlineTest#shouldForwardToASilentPrimaryUntilTheOldestInputIsPastItsDeadline \
   define_mutation take-a-silent-primary-for-a-queue InputWindow \
   '<= limits.getMaxDelayNs()' \
   '<= OrderLimits.MAX_QUEUED_NS'
-test=gateway.OverloadDelayTest#shouldSequenceAcceptedOrdersAtMostTheQueueLimitLater \
+test=gateway.forwarding.OverloadDelayTest#shouldSequenceAcceptedOrdersAtMostTheQueueLimitLater \
   define_mutation forget-the-wait-at-the-gateway InputWindow \
   'deadlineNs) : waitNs))' \
   'deadlineNs) : 0))'
-test=gateway.QueueLimitTest#shouldAddTheWaitsOfAllStages \
+test=gateway.forwarding.QueueLimitTest#shouldAddTheWaitsOfAllStages \
   define_mutation ignore-the-wait-that-a-member-states RequestRouter \
   'startInput(message.queuedUs(),' 'startInput(0,'
-test=gateway.OverloadTest#shouldRefuseOrdersButHoldCancelsWhileAPartitionIsDown \
+test=gateway.forwarding.OverloadTest#shouldRefuseOrdersButHoldCancelsWhileAPartitionIsDown \
   define_mutation hold-orders-without-a-limit SessionRoute \
   'pendingInputs.expireOrders(overduePredicate, expiryHandler);' ''
 test=ReplicationScenarioTest#shouldAcknowledgeWithoutAGapWhileOneBackupIsFrozen \
@@ -69,18 +72,18 @@ test=ClientScenarioTest#shouldDeliverEveryFillToAMemberThatResumesReadingInAnIdl
   'onCapacityAvailable.run();' ''
 
 # Cut links
-test=gateway.NetworkCutTest#shouldKeepTheMemberWhileAPartitionIsPausedForAllGateways \
+test=gateway.routing.NetworkCutTest#shouldKeepTheMemberWhileAPartitionIsPausedForAllGateways \
   define_mutation move-members-when-a-partition-is-down IsolationDetector \
   'return Reachability.DOWN;' 'return Reachability.CUT_OFF;'
-test=gateway.NetworkCutTest#shouldCancelThroughABackupWhenThePrimaryIsCutOff \
-  define_mutation never-open-a-detour ReplicaLinks \
+test=gateway.routing.NetworkCutTest#shouldCancelThroughABackupWhenThePrimaryIsCutOff \
+  define_mutation never-open-a-forwarded-route ReplicaLinks \
   'links.add(linkFactory.apply(route));' ''
 test=ClientScenarioTest#shouldCancelThroughTwoBackupsAtTheOnlyGateway \
   define_mutation forward-through-one-replica-only ReplicaLinks \
   'secondHop != target && !secondHop.isResponsive()' 'false'
 
 # Bugs that the simulator has found
-test=gateway.NetworkCutTest#shouldAskTheMemberToMoveWhenOnlyOtherGatewaysReachThePartition \
+test=gateway.routing.NetworkCutTest#shouldAskTheMemberToMoveWhenOnlyOtherGatewaysReachThePartition \
   define_mutation keep-members-on-an-isolated-gateway IsolationDetector \
   'if (nowNs - changeTimesNs[index] >= MIN_STABLE_DURATION_NS)' 'if (false)'
 
@@ -90,53 +93,62 @@ test=gateway.OrderAttributesTest#shouldKeepEachOrdersAttributesThroughQueuesAFai
   'longFrames.getOffset(slots.getBuffer().getLong(slotOffset + LONG_FRAME_SEQUENCE_OFFSET))' 'longFrames.getHeadOffset()'
 
 # Slow machines
-test=gateway.StandbyConnectionTest#shouldStayAfterALostPacket \
+test=gateway.session.StandbyConnectionTest#shouldStayAfterALostPacket \
   define_mutation leave-after-a-lost-packet GatewayConnector \
   'acceptsConnections = true;' ''
-test=gateway.SlowMachineTest#shouldNotReturnToTheReportsOfASlowBackup \
+test=gateway.routing.SlowMachineTest#shouldNotReturnToTheReportsOfASlowBackup \
   define_mutation return-to-a-slow-backup ReportSourceSelector \
   'preferred.getMachineDelayNs()' '0'
-test=gateway.SlowMachineTest#shouldNotMoveBetweenEquallyNoisyMachines \
+test=gateway.routing.SlowMachineTest#shouldNotMoveBetweenEquallyNoisyMachines \
   define_mutation move-after-one-slow-sample HealthMeter \
   'minNs = Math.min(minNs, recentNs);' 'minNs = recentSamplesNs[(int) ((sampleCount - 1) % RECENT_SAMPLE_COUNT)];'
-test=gateway.SlowMachineTest#shouldMoveTheSessionsOfASlowGatewayWithoutRefusingAnOrder \
+test=gateway.routing.SlowMachineTest#shouldMoveTheSessionsOfASlowGatewayWithoutRefusingAnOrder \
   define_mutation move-with-orders-in-flight GatewayConnector \
   'handler.awaitsAnswer() ? maxDelayNs : 0' '0'
-test=gateway.StandbyConnectionTest#shouldStayIfBothGatewaysAreSilentTogether \
+test=gateway.session.StandbyConnectionTest#shouldStayIfBothGatewaysAreSilentTogether \
   define_mutation leave-for-a-silent-standby GatewayConnector \
   'standby.answerNs = Long.MAX_VALUE;' ''
+test=gateway.balancing.SaturationTest#shouldNoticeASaturationThatItsMembersThrottle \
+  define_mutation overlook-throttled-members SaturationDetector \
+  'gateway.getCreditCount() > creditCount' 'false'
+test=gateway.balancing.SaturationTest#shouldMoveNothingWhileAllGatewaysAreSaturated \
+  define_mutation shed-to-a-saturated-gateway SessionBalancer \
+  ' && !saturation.mayBeSaturated()' '' --in GatewayLoad '3 * other.requestsPerSecond < 2 * requestsPerSecond' 'true'
+test=gateway.balancing.SaturationTest#shouldReturnSessionsFromAGatewayWhoseOwnMembersLogInLater \
+  define_mutation take-an-empty-gateway-for-a-spare SessionBalancer \
+  'load.isIdle() && node.isSpareGateway()' 'load.isIdle()'
 
 # Histories
-test=gateway.ResumeAfterRestoreTest#shouldTellANewProcessThatItsStoredReportIsVoid \
+test=gateway.session.ResumeAfterRestoreTest#shouldTellANewProcessThatItsStoredReportIsVoid \
   define_mutation resume-beyond-a-fork-silently LoginStreams \
   'point.outcome() == ResumePoint.Outcome.VOID_LATER_REPORTS' 'false'
-test=gateway.ResumeAfterRestoreTest#shouldRejectEachLoginThatNamesOnlyANumberWhichWasUsedAgain \
+test=gateway.session.ResumeAfterRestoreTest#shouldRejectEachLoginThatNamesOnlyANumberWhichWasUsedAgain \
   define_mutation trust-a-number-after-a-cold-start ResumePoint \
   'index == 0 ||' 'index >= 0 ||'
-test=gateway.ResumeAfterRestoreTest#shouldAcceptOnlyANumberFromAConnectionThatHasOutlastedAColdStart \
+test=gateway.session.ResumeAfterRestoreTest#shouldAcceptOnlyANumberFromAConnectionThatHasOutlastedAColdStart \
   define_mutation never-renew-a-login StreamHistories \
   'findOrAddRecord(session).setLoginEpoch(epoch);' ''
-test=gateway.ResumeAfterRestoreTest#shouldTellAMemberThatItsFillIsVoidAndNotReuseItsMatchId \
+test=gateway.session.ResumeAfterRestoreTest#shouldTellAMemberThatItsFillIsVoidAndNotReuseItsMatchId \
   define_mutation keep-the-id-range-at-a-cold-start MarketState \
   'MarketRules.computeIdRangeStart(tradingDay, timestampNs)' '0'
 define_mutation record-no-segment-at-a-failover StreamHistories \
   'record.history.getLast().epoch() != epoch' 'false'
 
 # Changes of the report source
-test=gateway.SourceChangeTest#shouldDeliverAFillThatTheOldSourceHasNotSent \
+test=gateway.routing.SourceChangeTest#shouldDeliverAFillThatTheOldSourceHasNotSent \
   define_mutation start-a-new-source-at-its-end ReportRouter \
   '.position(livePosition)' '.position(Long.MAX_VALUE)'
-test=gateway.SourceChangeTest#shouldDeliverAFillThatTheNewSourceNoLongerCaches \
+test=gateway.routing.SourceChangeTest#shouldDeliverAFillThatTheNewSourceNoLongerCaches \
   define_mutation assume-that-all-frames-are-cached LiveFrameCache \
   'return position >= cachedPosition;' 'return true;'
-test=gateway.ResumeAfterRestoreTest#shouldPassOnNoReportOfAnotherHistoryBeforeTheSetHalts \
+test=gateway.session.ResumeAfterRestoreTest#shouldPassOnNoReportOfAnotherHistoryBeforeTheSetHalts \
   define_mutation read-an-unconfirmed-history ReportSourceSelector \
   '!hasConfirmedHistory(backup, primaries)' 'false'
 
 # A saturated gateway
-test=gateway.SaturatedGatewayTest#shouldThrottleNoCancelAndNoOrderAfterTheOverload \
+test=gateway.forwarding.SaturatedGatewayTest#shouldThrottleNoCancelAndNoOrderAfterTheOverload \
   define_mutation throttle-cancels OrderThrottle \
   '!isCancel &&' ''
-test=gateway.SlowMachineTest#shouldNotShareAGatewayForASmallGain \
+test=gateway.routing.SlowMachineTest#shouldNotShareAGatewayForASmallGain \
   define_mutation share-a-gateway-for-a-small-gain SessionBalancer \
   'healthMeter.getLargeGainThresholdNs()' 'healthMeter.getMoveThresholdNs()'

@@ -29,15 +29,15 @@ test=marketdata.SlowPathTest#shouldMarkBooksWhileAllReplicasReachThePublishersLa
 test=marketdata.FreshnessTest#shouldStayWhileTheOtherRelayIsNotClearlyFresher \
   define_mutation move-to-a-barely-fresher-relay FeedConnector \
   'roundTripNs < MoveSchedule.RECOVERY_LAG_NS' 'roundTripNs < MoveSchedule.MAX_LAG_NS'
-test=marketdata.ResumeTest#shouldWaitAsLongAsTheRelayIsBehind \
+test=marketdata.websocket.ResumeTest#shouldWaitAsLongAsTheRelayIsBehind \
   define_mutation reject-a-sequence-by-a-stale-book BookTopics '!records.isStale(topicIndex) && ' ''
 test=marketdata.ItchSessionNameTest#shouldRejectTheEarlierNameIfAMessageIsFromAnEntryThatWasNotKnownAsSaved \
   define_mutation resume-itch-after-unsaved-entries SessionNames 'lastMessagePosition <= input.savedPosition()' 'true'
 
 # Datagrams
-test=marketdata.DatagramFeedTest#shouldRepairTheLostUpdateOfAQuietSymbolAndNotConfirmTheOldBook \
+test=marketdata.datagram.DatagramFeedTest#shouldRepairTheLostUpdateOfAQuietSymbolAndNotConfirmTheOldBook \
   define_mutation confirm-despite-a-lost-datagram DatagramReceiver '(receivedMask & requiredMask) == requiredMask' 'true'
-test=marketdata.DatagramFeedTest#shouldIgnoreRepeatedAlteredAndTruncatedDatagrams \
+test=marketdata.datagram.DatagramFeedTest#shouldIgnoreRepeatedAlteredAndTruncatedDatagrams \
   define_mutation accept-any-datagram-tag DatagramBuffer 'return differingBits == 0;' 'return true;'
-test=marketdata.DatagramFeedTest#shouldIgnoreRepeatedAlteredAndTruncatedDatagrams \
+test=marketdata.datagram.DatagramFeedTest#shouldIgnoreRepeatedAlteredAndTruncatedDatagrams \
   define_mutation accept-a-replayed-datagram DatagramReceiver '.sequence() > highestSequence' '.sequence() > 0'

@@ -4,41 +4,44 @@
 define_mutation journal-resent-inputs-again Sequencer \
   'linkSequence <= link.linkSequence' 'false' \
   'linkSequence != link.linkSequence + 1' 'false'
-test=gateway.SessionInUseTest#shouldRejectTheLoginWhileAnotherClientIsConnected \
+test=gateway.session.SessionInUseTest#shouldRejectTheLoginWhileAnotherClientIsConnected \
   define_mutation displace-a-connected-client LoginFilter \
   'disconnectMonitor.hasOtherClient(login)' 'false'
-test=gateway.SessionInUseTest#shouldWaitUntilANewPrimaryKnowsTheLoginsOfAllGateways \
+test=gateway.session.SessionInUseTest#shouldWaitUntilANewPrimaryKnowsTheLoginsOfAllGateways \
   define_mutation displace-a-client-that-a-new-primary-does-not-know LoginFilter \
   ' && !disconnectMonitor.isAwaitingGateways()' ''
-test=gateway.StalledReplayTest#shouldReplayFromMemoryBehindTwoStalledReplays \
+test=gateway.reports.StalledReplayTest#shouldReplayFromMemoryBehindTwoStalledReplays \
   define_mutation block-replays-behind-a-stalled-read ReportReplayer \
   'if (loading) {' 'if (loading) { if (!replays.isEmpty()) { return false; }'
 
 # Overload
 define_mutation sequence-old-orders InputBatch \
   'queuedNs > OrderLimits.MAX_QUEUED_NS' 'false'
-test=gateway.QueueLimitTest#shouldRefuseOnlyTheOldOrdersFromTheSocketOfAPausedPrimary \
+test=gateway.forwarding.QueueLimitTest#shouldRefuseOnlyTheOldOrdersFromTheSocketOfAPausedPrimary \
   define_mutation ignore-the-deadline-at-the-primary InputBatch \
   'queuedNs = limits.computeQueuedNs(queuedNs, deadlineNs);' \
   ''
-test=gateway.OverloadDelayTest#shouldSequenceAcceptedOrdersAtMostTheQueueLimitLater \
+test=gateway.forwarding.OverloadDelayTest#shouldSequenceAcceptedOrdersAtMostTheQueueLimitLater \
   define_mutation ignore-the-wait-in-the-primarys-socket InputReceiver \
   'Math.max(socketArrivalNs - upstreamQueuedNs, sentNs)' \
   'Long.MAX_VALUE'
-test=gateway.DeadlineTest#shouldRefuseAnOrderOnAnIdlePartitionWhoseBackupsAreSilent \
+test=gateway.forwarding.DeadlineTest#shouldRefuseAnOrderOnAnIdlePartitionWhoseBackupsAreSilent \
   define_mutation admit-orders-while-the-backups-are-silent BacklogMonitor \
   'measureSinceNs(dueNs) <= limits.getMaxDelayNs()' \
   'measureSinceNs(dueNs) < Long.MAX_VALUE'
 test=ReplicationScenarioTest#shouldExpireAnOrderOfAGatewayThatHasNotHeardOfTheStall \
   define_mutation sequence-orders-in-a-stall InputBatch \
   '|| isStalled' ''
-test=gateway.DeadlineTest#shouldLetOnlyTheFirstOrdersOfAStallOfBothBackupsWaitItOut \
+test=gateway.forwarding.DeadlineTest#shouldLetOnlyTheFirstOrdersOfAStallOfBothBackupsWaitItOut \
   define_mutation ignore-an-overdue-entry BacklogMonitor \
   'entries.isOverdue(runningNs)' \
   'false'
+test=gateway.forwarding.DeadlineTest#shouldNotBackdateAnOrderOverAPauseBetweenItsReadAndItsEntry \
+  define_mutation backdate-an-entry EntryClock \
+  'loop.getNowNs() + offsetNs' 'loop.getEarliestArrivalNs() + offsetNs'
 
 # Cut links
-test=gateway.NetworkCutTest#shouldHandOverToAReachableReplicaWhenNoGatewayReachesThePrimary \
+test=gateway.routing.NetworkCutTest#shouldHandOverToAReachableReplicaWhenNoGatewayReachesThePrimary \
   define_mutation keep-an-unreachable-primary GatewayRoutes \
   'replica.startHandover(bestHop - 1, MOVE);' ''
 
@@ -53,9 +56,24 @@ test=gateway.OrderAttributesTest#shouldKeepEachOrdersAttributesThroughQueuesAFai
   'if (attributesLength == 0) {' 'if (attributesLength >= 0) {'
 
 # Late syncs
-test=gateway.OverloadDelayTest#shouldRefuseNothingAfterPausesAtAQuarterOfTheCapacity \
+test=gateway.forwarding.OverloadDelayTest#shouldRefuseNothingAfterPausesAtAQuarterOfTheCapacity \
   define_mutation count-a-hold-as-a-queue BacklogMonitor \
   'heldNs += isHolding ? runningNs - pollNs : 0;' ''
-test=gateway.OverloadDelayTest#shouldReleaseHeldOrdersFasterThanNewOnesArrive \
+test=gateway.forwarding.OverloadDelayTest#shouldReleaseHeldOrdersFasterThanNewOnesArrive \
   define_mutation release-only-a-batch-per-iteration HeldOrders \
   'release(1);' ''
+
+# Queues that a replica states
+test=gateway.forwarding.OverloadDelayTest#shouldOpenTheWindowAfterAnOverloadThatFollowsTheReturnOfAFrozenPrimary \
+  define_mutation state-a-former-primarys-socket-wait InputReceiver \
+  'replica.canAppend(epoch) ? BacklogMonitor' 'true ? BacklogMonitor'
+
+# Metrics
+test=partition.ReplicaNodeTest#shouldReportNoMarketStatusBeforeItHasAppliedItsJournal \
+  define_mutation report-the-snapshots-market-status MarketMonitor \
+  'Math.min(startEndPosition, replica.getEndPosition())' '0'
+
+# Inquiries
+test=partition.admin.ReportSearchTest#shouldFindTheSameEventsAsAScanOfAllReports \
+  define_mutation index-only-the-latest-order-id OrderIdIndexer \
+  'report.firstOrderId() != report.orderId()' 'false'

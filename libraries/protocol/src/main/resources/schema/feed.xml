@@ -22,6 +22,9 @@
       description="This many bytes of the payload are a bitmap of the partitions that the server lacks; 0 if unknown.
         The rest is a bitmap of the partitions that the client uses, if the move depends on them."/>
     <field name="lagMs" id="5" type="OptionalUint16" sinceVersion="4" description="As in BookConfirmation."/>
+    <field name="machineDelayUs" id="6" type="OptionalUint16" sinceVersion="4"
+      description="The usual pause of the server's event loop. A child relay gets a status twice a second."/>
+    <field name="maxMachineDelayUs" id="7" type="OptionalUint16" sinceVersion="4" description="Its upper bound."/>
   </sbe:message>
 
   <sbe:message name="OpenFeed" id="101" description="The subscriber's first message.">

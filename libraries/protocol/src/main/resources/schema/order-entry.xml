@@ -196,6 +196,10 @@
     <field name="maxDelayNs" id="4" type="int64" description="5 ms plus transit_allowance_ms."/>
   </sbe:message>
 
+  <sbe:message name="WriteTime" id="29" sinceVersion="4" description="From a member that holds requests back to combine them.">
+    <field name="earliestArrivalNs" id="1" type="int64" description="Of the requests that follow, on the clock of TimeReply."/>
+  </sbe:message>
+
   <sbe:message name="OrderCredit" id="175" sinceVersion="4"
     description="From a gateway that cannot keep up with a native login whose requests state deadlines. Valid for 100 ms.">
     <field name="requestsPerSecond" id="1" type="int32" description="Cancels included. 0 ends the limit."/>

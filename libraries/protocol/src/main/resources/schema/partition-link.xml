@@ -140,7 +140,7 @@
     description="Asks a gateway to take sessions. The payload has a bit for each, least significant first.">
     <field name="moveThresholdNs" id="1" type="int64" description="The receiver's machine delay must be lower."/>
     <field name="requestsPerSecond" id="2" type="int64" description="The sender's."/>
-    <field name="isReturn" id="3" type="BooleanType" description="The sessions came from the receiver."/>
+    <field name="isPermanent" id="3" type="BooleanType" description="The receiver keeps them, whatever its delay."/>
   </sbe:message>
 
   <sbe:message name="TransferAccepted" id="189" sinceVersion="4" description="A refusal has no message."/>

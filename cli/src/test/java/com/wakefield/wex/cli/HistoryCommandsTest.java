@@ -141,6 +141,18 @@ class HistoryCommandsTest {
     }
 
     @Test
+    void shouldCarryAFeedsBooksThroughADigestFile() {
+        writer.recordBook(1, Symbols.encode("FEED"), 0, 1, 123, 0);
+        writer.close();
+        Path digestFile = outputDirectory.resolve("digest");
+
+        assertThat(runWex("check", outputDirectory, "--write-digest", digestFile))
+                .isZero();
+        assertThat(runWex("check", digestFile)).isOne();
+        assertThat(output.toString()).contains("a book of FEED at symbolSequence 0 with depth 1 differs");
+    }
+
+    @Test
     void shouldRefuseInputsThatAreNeitherHistoriesNorDigests(@TempDir Path emptyDirectory) {
         assertThat(runWex("check", emptyDirectory)).isOne();
         assertThat(runWex("check", outputDirectory.resolve("orders.history"))).isOne();

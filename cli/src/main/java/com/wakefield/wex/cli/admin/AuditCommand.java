@@ -5,10 +5,14 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.joining;
 
 import com.wakefield.wex.admin.Empty;
+import com.wakefield.wex.cli.admin.client.AdminClient;
+import com.wakefield.wex.cli.admin.client.NodeReplies;
+import com.wakefield.wex.cli.admin.client.Primaries;
+import com.wakefield.wex.cli.admin.options.AdminSubcommand;
 import com.wakefield.wex.cli.output.TextTable;
-import com.wakefield.wex.config.InputException;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.TextFiles;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.text.InputException;
+import com.wakefield.wex.config.text.TextFiles;
 import com.wakefield.wex.partition.MarketOperations;
 import com.wakefield.wex.partition.MarketOperations.AuditRecord;
 import com.wakefield.wex.partition.MarketOperations.AuditRecords;

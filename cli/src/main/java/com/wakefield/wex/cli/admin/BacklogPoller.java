@@ -10,16 +10,16 @@ import com.wakefield.wex.admin.DeliveryOperations.ItchReaderState;
 import com.wakefield.wex.admin.DeliveryOperations.StreamEnd;
 import com.wakefield.wex.admin.DeliveryOperations.StreamEnds;
 import com.wakefield.wex.admin.Empty;
-import com.wakefield.wex.config.Account;
+import com.wakefield.wex.cli.admin.client.AdminClient;
+import com.wakefield.wex.cli.admin.client.NodeReplies;
+import com.wakefield.wex.cli.admin.client.Primaries;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.protocol.Recoveries;
-import com.wakefield.wex.transport.Endpoint;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
+import com.wakefield.wex.transport.system.BlockingProbe;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -255,15 +255,7 @@ final class BacklogPoller {
     /** The kernel accepts connections for a paused process, but not for one that is down. */
     private static boolean hasUnresponsiveNode(List<NodeConfig> nodes, Map<NodeConfig, Backlogs> replies) {
         return nodes.stream()
-                .anyMatch(node -> !replies.containsKey(node) && isListening(node.getEndpoint(Service.ADMIN)));
-    }
-
-    private static boolean isListening(Endpoint endpoint) {
-        try (Socket socket = new Socket()) {
-            socket.connect(new InetSocketAddress(endpoint.host(), endpoint.port()), CONNECT_TIMEOUT_MS);
-            return true;
-        } catch (IOException e) {
-            return false;
-        }
+                .anyMatch(node -> !replies.containsKey(node)
+                        && BlockingProbe.isListening(node.getEndpoint(Service.ADMIN), CONNECT_TIMEOUT_MS));
     }
 }

@@ -1,7 +1,11 @@
 package com.wakefield.wex.cli.admin;
 
 import com.wakefield.wex.admin.Empty;
-import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.cli.admin.client.AdminClient;
+import com.wakefield.wex.cli.admin.client.Primaries;
+import com.wakefield.wex.cli.admin.export.PartitionTrades;
+import com.wakefield.wex.cli.admin.options.AdminSubcommand;
+import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.partition.MarketOperations;
 import com.wakefield.wex.partition.MarketOperations.BreakCommand;
 import com.wakefield.wex.partition.MarketOperations.PartitionStatus;

@@ -1,15 +1,19 @@
 package com.wakefield.wex.cli.admin;
 
-import com.wakefield.wex.config.Accounts;
+import com.wakefield.wex.cli.admin.client.AdminClient;
+import com.wakefield.wex.cli.admin.client.Primaries;
+import com.wakefield.wex.cli.admin.options.AdminSubcommand;
+import com.wakefield.wex.cli.admin.options.SymbolScope;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.Listing;
-import com.wakefield.wex.config.MemberRules;
+import com.wakefield.wex.config.accounts.Accounts;
+import com.wakefield.wex.config.accounts.MemberRules;
+import com.wakefield.wex.config.market.Listing;
 import com.wakefield.wex.matching.OpenOrder;
 import com.wakefield.wex.partition.MarketOperations;
 import com.wakefield.wex.partition.admin.OrderFinder;
 import com.wakefield.wex.protocol.MarketRules;
-import com.wakefield.wex.protocol.OperatorCancel;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.control.OperatorCancel;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;

@@ -1,6 +1,9 @@
 package com.wakefield.wex.cli.admin;
 
-import com.wakefield.wex.config.MarketCommand;
+import com.wakefield.wex.cli.admin.client.AdminClient;
+import com.wakefield.wex.cli.admin.export.TradeExport;
+import com.wakefield.wex.cli.admin.options.AdminSubcommand;
+import com.wakefield.wex.config.market.MarketCommand;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;

@@ -1,10 +1,15 @@
 package com.wakefield.wex.cli.admin;
 
-import com.wakefield.wex.config.Accounts;
+import com.wakefield.wex.cli.admin.client.AdminClient;
+import com.wakefield.wex.cli.admin.client.MatcherStatuses;
+import com.wakefield.wex.cli.admin.client.Primaries;
+import com.wakefield.wex.cli.admin.options.AdminSubcommand;
+import com.wakefield.wex.cli.admin.options.SymbolScope;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.EnumNames;
-import com.wakefield.wex.config.MarketCommand;
-import com.wakefield.wex.config.MarketCommand.Action;
+import com.wakefield.wex.config.accounts.Accounts;
+import com.wakefield.wex.config.market.MarketCommand;
+import com.wakefield.wex.config.market.MarketCommand.Action;
+import com.wakefield.wex.config.text.EnumNames;
 import com.wakefield.wex.partition.MarketOperations;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.auction.HaltReason;

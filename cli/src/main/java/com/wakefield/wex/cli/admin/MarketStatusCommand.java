@@ -1,8 +1,13 @@
 package com.wakefield.wex.cli.admin;
 
 import com.wakefield.wex.admin.Empty;
+import com.wakefield.wex.cli.admin.client.AdminClient;
+import com.wakefield.wex.cli.admin.client.MatcherStatuses;
+import com.wakefield.wex.cli.admin.client.NodeReplies;
+import com.wakefield.wex.cli.admin.client.Primaries;
+import com.wakefield.wex.cli.admin.options.AdminSubcommand;
 import com.wakefield.wex.cli.output.TextTable;
-import com.wakefield.wex.config.EnumNames;
+import com.wakefield.wex.config.text.EnumNames;
 import com.wakefield.wex.partition.MarketOperations;
 import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
 import picocli.CommandLine.Command;

@@ -1,6 +1,6 @@
 package com.wakefield.wex.cli.admin;
 
-import com.wakefield.wex.config.ClusterDay;
+import com.wakefield.wex.config.cluster.ClusterDay;
 import java.time.temporal.ChronoUnit;
 
 /**

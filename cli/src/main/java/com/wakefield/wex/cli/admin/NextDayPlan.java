@@ -4,11 +4,11 @@ import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.toMap;
 
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.Listing;
-import com.wakefield.wex.config.Listings;
-import com.wakefield.wex.config.MarketCommand;
-import com.wakefield.wex.config.MarketCommand.Action;
-import com.wakefield.wex.config.RenamedSymbolsFile.Rename;
+import com.wakefield.wex.config.market.Listing;
+import com.wakefield.wex.config.market.Listings;
+import com.wakefield.wex.config.market.MarketCommand;
+import com.wakefield.wex.config.market.MarketCommand.Action;
+import com.wakefield.wex.config.market.RenamedSymbolsFile.Rename;
 import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
 import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
 import com.wakefield.wex.partition.ReferenceData;

@@ -1,9 +1,11 @@
 package com.wakefield.wex.cli.admin;
 
+import com.wakefield.wex.cli.admin.client.AdminClient;
+import com.wakefield.wex.cli.admin.options.AdminSubcommand;
 import com.wakefield.wex.config.ClusterDirectory;
-import com.wakefield.wex.config.Names;
-import com.wakefield.wex.config.OperatorsFile;
-import com.wakefield.wex.config.Secrets;
+import com.wakefield.wex.config.accounts.OperatorsFile;
+import com.wakefield.wex.config.accounts.Secrets;
+import com.wakefield.wex.config.text.Names;
 import com.wakefield.wex.transport.Credentials;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;

@@ -1,7 +1,8 @@
 package com.wakefield.wex.cli.admin;
 
+import com.wakefield.wex.cli.admin.options.SymbolScope;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.config.market.Listing;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

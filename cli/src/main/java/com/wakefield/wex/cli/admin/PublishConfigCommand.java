@@ -2,9 +2,12 @@ package com.wakefield.wex.cli.admin;
 
 import static java.util.stream.Collectors.toSet;
 
-import com.wakefield.wex.config.Account;
+import com.wakefield.wex.cli.admin.client.AdminClient;
+import com.wakefield.wex.cli.admin.client.MatcherStatuses;
+import com.wakefield.wex.cli.admin.options.AdminSubcommand;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ConfigVersion;
+import com.wakefield.wex.config.accounts.Account;
 import java.util.List;
 import java.util.Set;
 import picocli.CommandLine.Command;

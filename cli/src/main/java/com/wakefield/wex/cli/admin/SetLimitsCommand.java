@@ -2,10 +2,12 @@ package com.wakefield.wex.cli.admin;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.wakefield.wex.config.Accounts;
+import com.wakefield.wex.cli.admin.client.AdminClient;
+import com.wakefield.wex.cli.admin.options.AdminSubcommand;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.MemberRules;
-import com.wakefield.wex.config.MembersFile;
+import com.wakefield.wex.config.accounts.Accounts;
+import com.wakefield.wex.config.accounts.MemberRules;
+import com.wakefield.wex.config.accounts.MembersFile;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -2,14 +2,18 @@ package com.wakefield.wex.cli.admin;
 
 import static java.util.Comparator.comparingDouble;
 
+import com.wakefield.wex.cli.admin.client.AdminClient;
+import com.wakefield.wex.cli.admin.client.MatcherStatuses;
+import com.wakefield.wex.cli.admin.options.AdminSubcommand;
+import com.wakefield.wex.cli.admin.options.SymbolScope;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
-import com.wakefield.wex.config.Listing;
-import com.wakefield.wex.config.MarketCommand;
-import com.wakefield.wex.config.MarketCommand.Action;
-import com.wakefield.wex.config.RenamedSymbolsFile;
-import com.wakefield.wex.config.RenamedSymbolsFile.Rename;
-import com.wakefield.wex.config.SymbolsFile;
+import com.wakefield.wex.config.market.Listing;
+import com.wakefield.wex.config.market.MarketCommand;
+import com.wakefield.wex.config.market.MarketCommand.Action;
+import com.wakefield.wex.config.market.RenamedSymbolsFile;
+import com.wakefield.wex.config.market.RenamedSymbolsFile.Rename;
+import com.wakefield.wex.config.market.SymbolsFile;
 import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.Prices;

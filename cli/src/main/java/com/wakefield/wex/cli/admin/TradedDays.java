@@ -1,7 +1,9 @@
 package com.wakefield.wex.cli.admin;
 
+import com.wakefield.wex.cli.admin.client.AdminClient;
+import com.wakefield.wex.cli.admin.client.RemoteJournal;
 import com.wakefield.wex.config.ClusterDirectory;
-import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
 import com.wakefield.wex.protocol.codec.ReportType;

@@ -2,10 +2,10 @@ package com.wakefield.wex.cli.backup;
 
 import static java.util.stream.Collectors.toMap;
 
-import com.wakefield.wex.config.Account;
-import com.wakefield.wex.config.Accounts;
 import com.wakefield.wex.config.ConfigFiles;
-import com.wakefield.wex.config.CredentialsFile;
+import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.config.accounts.Accounts;
+import com.wakefield.wex.config.accounts.CredentialsFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,9 +2,9 @@ package com.wakefield.wex.cli.backup;
 
 import static java.util.stream.Collectors.joining;
 
-import com.wakefield.wex.config.InputException;
-import com.wakefield.wex.config.LockFile;
-import com.wakefield.wex.config.TextFiles;
+import com.wakefield.wex.config.text.InputException;
+import com.wakefield.wex.config.text.LockFile;
+import com.wakefield.wex.config.text.TextFiles;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,17 +1,17 @@
 package com.wakefield.wex.cli.backup;
 
-import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
-import com.wakefield.wex.config.ClusterFile;
 import com.wakefield.wex.config.ConfigFiles;
-import com.wakefield.wex.config.CredentialsFile;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.OperatorsFile;
 import com.wakefield.wex.config.SiteFile;
+import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.config.accounts.CredentialsFile;
+import com.wakefield.wex.config.accounts.OperatorsFile;
+import com.wakefield.wex.config.cluster.ClusterFile;
+import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.replication.backup.OperatorFork;
 import com.wakefield.wex.replication.backup.ReplicaRestore;
-import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.replication.segment.LogSizes;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;

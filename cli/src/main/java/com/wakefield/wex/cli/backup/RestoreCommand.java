@@ -2,27 +2,27 @@ package com.wakefield.wex.cli.backup;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.wakefield.wex.cli.admin.OperatorOption;
+import com.wakefield.wex.cli.admin.options.OperatorOption;
 import com.wakefield.wex.config.ClusterDirectory;
-import com.wakefield.wex.config.ClusterFile;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
-import com.wakefield.wex.config.HostsFile;
-import com.wakefield.wex.config.InputException;
-import com.wakefield.wex.config.LockFile;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeCounts;
-import com.wakefield.wex.config.NodePlanner;
-import com.wakefield.wex.config.OperatorsFile;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.accounts.OperatorsFile;
+import com.wakefield.wex.config.cluster.ClusterFile;
+import com.wakefield.wex.config.cluster.HostsFile;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeCounts;
+import com.wakefield.wex.config.cluster.NodePlanner;
+import com.wakefield.wex.config.cluster.Service;
+import com.wakefield.wex.config.text.InputException;
+import com.wakefield.wex.config.text.LockFile;
 import com.wakefield.wex.launcher.DirectoryOption;
 import com.wakefield.wex.launcher.LocalCluster;
 import com.wakefield.wex.launcher.LoopbackPorts;
+import com.wakefield.wex.launcher.ReadyTimeoutOption;
 import com.wakefield.wex.replication.backup.OperatorFork;
 import com.wakefield.wex.replication.backup.ReplicaRestore;
+import com.wakefield.wex.transport.system.BlockingProbe;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -75,12 +75,8 @@ public final class RestoreCommand implements Callable<Integer> {
                     "Keeps the orders that were open at the backup, although members may have canceled them since.")
     private boolean keepsOpenOrders;
 
-    @Option(
-            names = "--timeout",
-            paramLabel = "SECONDS",
-            defaultValue = "300",
-            description = "How long to wait until the nodes are ready (default: ${DEFAULT-VALUE}).")
-    private int timeoutSeconds;
+    @Mixin
+    private ReadyTimeoutOption readyTimeout;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -159,30 +155,19 @@ public final class RestoreCommand implements Callable<Integer> {
         List<NodeConfig> replicas = clusterFile.nodes().stream()
                 .filter(node -> node.kind().isReplicated())
                 .toList();
-        List<NodeConfig> running =
-                replicas.parallelStream().filter(RestoreCommand::isListening).toList();
+        List<NodeConfig> running = replicas.parallelStream()
+                .filter(node -> BlockingProbe.isListening(node.getEndpoint(Service.ADMIN), CONNECT_TIMEOUT_MS))
+                .toList();
         if (!running.isEmpty()) {
             throw new IllegalStateException("nodes are running at the addresses of " + NodeConfig.formatNames(running)
                     + "; stop them, or choose other addresses with --hosts or --base-port");
         }
     }
 
-    private static boolean isListening(NodeConfig replica) {
-        try (Socket socket = new Socket()) {
-            socket.connect(
-                    new InetSocketAddress(
-                            replica.host(), replica.getEndpoint(Service.ADMIN).port()),
-                    CONNECT_TIMEOUT_MS);
-            return true;
-        } catch (IOException e) {
-            return false;
-        }
-    }
-
     private void startCluster(ConfigVersion version) throws InterruptedException {
         ClusterDirectory directory = version.directory();
         if (directory.getNodes().stream().allMatch(node -> node.host().equals(LoopbackPorts.HOST))) {
-            LocalCluster.createDetached(directory).startNodes(Duration.ofSeconds(timeoutSeconds), this::printProgress);
+            LocalCluster.createDetached(directory).startNodes(readyTimeout.getTimeout(), this::printProgress);
         } else {
             for (NodeConfig source : ReplicaRestore.listSources(version.config())) {
                 printProgress(source.host() + " needs " + directory.getDataDirectory(source));

@@ -1,14 +1,14 @@
 package com.wakefield.wex.cli.backup;
 
 import com.wakefield.wex.config.ClusterDirectory;
-import com.wakefield.wex.config.ClusterFile;
 import com.wakefield.wex.config.ConfigFiles;
-import com.wakefield.wex.config.CredentialsFile;
-import com.wakefield.wex.config.InputException;
-import com.wakefield.wex.config.OperatorsFile;
-import com.wakefield.wex.config.TextFiles;
-import com.wakefield.wex.replication.DataDirectory;
-import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.config.accounts.CredentialsFile;
+import com.wakefield.wex.config.accounts.OperatorsFile;
+import com.wakefield.wex.config.cluster.ClusterFile;
+import com.wakefield.wex.config.text.InputException;
+import com.wakefield.wex.config.text.TextFiles;
+import com.wakefield.wex.replication.storage.DataDirectory;
+import com.wakefield.wex.transport.disk.Disk;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,10 +1,10 @@
 package com.wakefield.wex.cli.cluster;
 
 import com.wakefield.wex.config.ClusterDirectory;
-import com.wakefield.wex.config.ClusterFile;
 import com.wakefield.wex.config.ConfigStore;
-import com.wakefield.wex.config.EnumNames;
-import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.cluster.ClusterFile;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.text.EnumNames;
 import com.wakefield.wex.launcher.DirectoryOption;
 import com.wakefield.wex.launcher.LocalCluster;
 import com.wakefield.wex.launcher.NodeProcess;

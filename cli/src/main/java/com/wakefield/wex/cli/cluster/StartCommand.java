@@ -1,30 +1,29 @@
 package com.wakefield.wex.cli.cluster;
 
-import com.wakefield.wex.cli.admin.EditedFiles;
+import com.wakefield.wex.cli.admin.client.EditedFiles;
 import com.wakefield.wex.cli.site.AddStandbyCommand;
 import com.wakefield.wex.cli.site.StandbyOptions;
 import com.wakefield.wex.config.ClusterDirectory;
-import com.wakefield.wex.config.ClusterSettings;
 import com.wakefield.wex.config.ConfigStore;
-import com.wakefield.wex.config.EnumNames;
-import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.SiteFile;
+import com.wakefield.wex.config.cluster.ClusterSettings;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.text.EnumNames;
 import com.wakefield.wex.launcher.ClusterOptions;
 import com.wakefield.wex.launcher.DirectoryOption;
 import com.wakefield.wex.launcher.LocalCluster;
 import com.wakefield.wex.launcher.LoopbackPorts;
+import com.wakefield.wex.launcher.ReadyTimeoutOption;
 import com.wakefield.wex.server.console.Console;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /** {@code wex cluster start}. */
@@ -49,12 +48,8 @@ final class StartCommand implements Callable<Integer> {
     @Mixin
     private StandbyOptions standbyOptions;
 
-    @Option(
-            names = "--timeout",
-            paramLabel = "SECONDS",
-            defaultValue = "300",
-            description = "How long to wait until the nodes are ready (default: ${DEFAULT-VALUE}).")
-    private int timeoutSeconds;
+    @Mixin
+    private ReadyTimeoutOption readyTimeout;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -86,7 +81,7 @@ final class StartCommand implements Callable<Integer> {
         boolean hadPublishedCopy = store.hasPublishedCopy();
         LocalCluster cluster = LocalCluster.createDetached(directory);
         try {
-            cluster.startNodes(Duration.ofSeconds(timeoutSeconds), progress::println);
+            cluster.startNodes(readyTimeout.getTimeout(), progress::println);
         } catch (LocalCluster.NodeFailureException e) {
             // A failed start of a whole cluster leaves nothing behind. Nodes that rejoined a running cluster stay.
             if (cluster.hasStartedAllNodes()) {
@@ -101,7 +96,7 @@ final class StartCommand implements Callable<Integer> {
         } else if (!isNew && cluster.hasStartedAllNodes()) {
             // While the cluster runs, an edit may be unfinished, so only an operator publishes it.
             EditedFiles.publishDifferences(
-                    directory.path(), hadPublishedCopy, Duration.ofSeconds(timeoutSeconds), progress::println);
+                    directory.path(), hadPublishedCopy, readyTimeout.getTimeout(), progress::println);
         }
         progress.println("all " + directory.getNodes().size() + " nodes are ready" + state);
         progress.println("console: "

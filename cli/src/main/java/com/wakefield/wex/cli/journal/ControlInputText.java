@@ -1,7 +1,7 @@
 package com.wakefield.wex.cli.journal;
 
-import com.wakefield.wex.config.EnumNames;
-import com.wakefield.wex.config.MembersFile;
+import com.wakefield.wex.config.accounts.MembersFile;
+import com.wakefield.wex.config.text.EnumNames;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.Frame;

@@ -1,6 +1,6 @@
 package com.wakefield.wex.cli.journal;
 
-import com.wakefield.wex.config.EnumNames;
+import com.wakefield.wex.config.text.EnumNames;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.OrderFlags;

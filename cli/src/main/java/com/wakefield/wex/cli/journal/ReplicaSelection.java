@@ -1,10 +1,10 @@
 package com.wakefield.wex.cli.journal;
 
 import com.wakefield.wex.config.ClusterDirectory;
-import com.wakefield.wex.config.InputException;
-import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.config.text.InputException;
 import com.wakefield.wex.replication.log.LogVerifier;
-import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.replication.segment.LogSizes;
+import com.wakefield.wex.transport.disk.Disk;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package com.wakefield.wex.cli.journal;
 
-import com.wakefield.wex.replication.StorageVerifier;
-import com.wakefield.wex.replication.log.LogSizes;
-import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.replication.recovery.StorageVerifier;
+import com.wakefield.wex.replication.segment.LogSizes;
+import com.wakefield.wex.transport.disk.Disk;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;

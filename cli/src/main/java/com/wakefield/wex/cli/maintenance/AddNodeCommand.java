@@ -2,14 +2,14 @@ package com.wakefield.wex.cli.maintenance;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.wakefield.wex.cli.admin.AdminClient;
-import com.wakefield.wex.config.ClusterFile;
-import com.wakefield.wex.config.EnumNames;
-import com.wakefield.wex.config.HostsFile;
-import com.wakefield.wex.config.Names;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.config.NodePlanner;
+import com.wakefield.wex.cli.admin.client.AdminClient;
+import com.wakefield.wex.config.cluster.ClusterFile;
+import com.wakefield.wex.config.cluster.HostsFile;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.cluster.NodePlanner;
+import com.wakefield.wex.config.text.EnumNames;
+import com.wakefield.wex.config.text.Names;
 import com.wakefield.wex.launcher.LoopbackPorts;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,11 +1,11 @@
 package com.wakefield.wex.cli.maintenance;
 
-import com.wakefield.wex.cli.admin.AdminClient;
-import com.wakefield.wex.cli.admin.AdminSubcommand;
+import com.wakefield.wex.cli.admin.client.AdminClient;
+import com.wakefield.wex.cli.admin.options.AdminSubcommand;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.server.MaintenanceOperations;
-import com.wakefield.wex.transport.Node.Role;
+import com.wakefield.wex.transport.node.Node.Role;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -1,9 +1,9 @@
 package com.wakefield.wex.cli.maintenance;
 
-import com.wakefield.wex.cli.admin.AdminClient;
-import com.wakefield.wex.cli.admin.AdminSubcommand;
+import com.wakefield.wex.cli.admin.client.AdminClient;
+import com.wakefield.wex.cli.admin.options.AdminSubcommand;
 import com.wakefield.wex.config.ClusterDirectory;
-import com.wakefield.wex.config.ClusterFile;
+import com.wakefield.wex.config.cluster.ClusterFile;
 import com.wakefield.wex.server.ArchiveRoot;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,9 +1,9 @@
 package com.wakefield.wex.cli.maintenance;
 
-import com.wakefield.wex.config.ClusterFile;
-import com.wakefield.wex.config.EnumNames;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.cluster.ClusterFile;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.text.EnumNames;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

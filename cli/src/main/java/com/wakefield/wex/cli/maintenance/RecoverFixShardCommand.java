@@ -1,16 +1,16 @@
 package com.wakefield.wex.cli.maintenance;
 
-import com.wakefield.wex.cli.admin.AdminClient;
-import com.wakefield.wex.cli.admin.AdminSubcommand;
-import com.wakefield.wex.cli.admin.RemoteJournal;
+import com.wakefield.wex.cli.admin.client.AdminClient;
+import com.wakefield.wex.cli.admin.client.RemoteJournal;
+import com.wakefield.wex.cli.admin.options.AdminSubcommand;
 import com.wakefield.wex.cli.output.TextTable;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.fix.FixGatewayNode;
 import com.wakefield.wex.launcher.DetachedNodes;
 import com.wakefield.wex.protocol.Recoveries;
-import com.wakefield.wex.replication.JournalSummary;
-import com.wakefield.wex.transport.Node.Role;
+import com.wakefield.wex.replication.recovery.JournalSummary;
+import com.wakefield.wex.transport.node.Node.Role;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,14 +1,14 @@
 package com.wakefield.wex.cli.maintenance;
 
-import com.wakefield.wex.admin.SeenEntry;
-import com.wakefield.wex.cli.admin.AdminClient;
-import com.wakefield.wex.cli.admin.AdminSubcommand;
+import com.wakefield.wex.admin.ObservedEntry;
+import com.wakefield.wex.cli.admin.client.AdminClient;
+import com.wakefield.wex.cli.admin.options.AdminSubcommand;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.launcher.DetachedNodes;
 import com.wakefield.wex.replication.backup.OperatorFork;
-import com.wakefield.wex.transport.Node.Role;
+import com.wakefield.wex.transport.node.Node.Role;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -105,7 +105,7 @@ public final class RecoverPartitionCommand extends AdminSubcommand {
                 .toList();
         return new RecoveryReport(
                 directories.readJournals(),
-                client.callNodes(consumers, SeenEntry.QUERY, new SeenEntry.Query(partition)),
+                client.callNodes(consumers, ObservedEntry.QUERY, new ObservedEntry.Query(partition)),
                 directories.readRecordedEntries(openLocalDirectory()),
                 directories.readLastRecovery(openLocalDirectory()));
     }

@@ -2,19 +2,19 @@ package com.wakefield.wex.cli.maintenance;
 
 import static java.util.Comparator.comparing;
 
-import com.wakefield.wex.admin.SeenEntry;
-import com.wakefield.wex.cli.admin.NodeReplies;
+import com.wakefield.wex.admin.ObservedEntry;
+import com.wakefield.wex.cli.admin.client.NodeReplies;
 import com.wakefield.wex.cli.output.TextTable;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.history.History;
 import com.wakefield.wex.protocol.packing.PackedOrders;
-import com.wakefield.wex.replication.JournalSummary;
-import com.wakefield.wex.replication.LastRecovery;
-import com.wakefield.wex.replication.RecoveryEvidence;
 import com.wakefield.wex.replication.ReplicaOptions;
 import com.wakefield.wex.replication.SavedEntry;
+import com.wakefield.wex.replication.recovery.JournalSummary;
+import com.wakefield.wex.replication.recovery.RecoveryEvidence;
+import com.wakefield.wex.replication.storage.LastRecovery;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -36,7 +36,7 @@ import java.util.stream.Stream;
  */
 record RecoveryReport(
         Map<NodeConfig, JournalSummary> journals,
-        NodeReplies<SeenEntry> seenEntries,
+        NodeReplies<ObservedEntry> seenEntries,
         List<SavedEntry> recordedEntries,
         LastRecovery recordedRecovery) {
 
@@ -157,7 +157,7 @@ record RecoveryReport(
                 recordedRecovery);
     }
 
-    private static SavedEntry convertEntry(SeenEntry seen) {
+    private static SavedEntry convertEntry(ObservedEntry seen) {
         return new SavedEntry(seen.epoch(), seen.position(), seen.historyIds());
     }
 

@@ -1,17 +1,17 @@
 package com.wakefield.wex.cli.maintenance;
 
 import com.wakefield.wex.admin.Empty;
-import com.wakefield.wex.cli.admin.AdminClient;
+import com.wakefield.wex.cli.admin.client.AdminClient;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
-import com.wakefield.wex.config.ClusterFile;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
-import com.wakefield.wex.config.HostsFile;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.cluster.ClusterFile;
+import com.wakefield.wex.config.cluster.HostsFile;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.partition.PendingAuditFiles;
-import com.wakefield.wex.replication.log.DataIdentity;
+import com.wakefield.wex.replication.metadata.DataIdentity;
 import com.wakefield.wex.server.JournalState;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.nio.file.Path;

@@ -2,12 +2,12 @@ package com.wakefield.wex.cli.maintenance;
 
 import static java.util.stream.Collectors.groupingBy;
 
-import com.wakefield.wex.cli.admin.AdminClient;
-import com.wakefield.wex.cli.admin.AdminSubcommand;
-import com.wakefield.wex.cli.admin.Publication;
+import com.wakefield.wex.cli.admin.client.AdminClient;
+import com.wakefield.wex.cli.admin.client.Publication;
+import com.wakefield.wex.cli.admin.options.AdminSubcommand;
 import com.wakefield.wex.config.ClusterDirectory;
-import com.wakefield.wex.config.ClusterFile;
-import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.cluster.ClusterFile;
+import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.launcher.DetachedNodes;
 import com.wakefield.wex.server.MaintenanceOperations;
 import java.util.ArrayList;

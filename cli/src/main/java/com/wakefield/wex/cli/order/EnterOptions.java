@@ -1,6 +1,6 @@
 package com.wakefield.wex.cli.order;
 
-import com.wakefield.wex.config.MembersFile;
+import com.wakefield.wex.config.accounts.MembersFile;
 import com.wakefield.wex.config.csv.AttributeColumns;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.attribute.Attribute;

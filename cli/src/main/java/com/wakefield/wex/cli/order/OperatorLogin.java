@@ -3,11 +3,11 @@ package com.wakefield.wex.cli.order;
 import static java.util.Objects.requireNonNullElse;
 
 import com.wakefield.wex.admin.Replies;
-import com.wakefield.wex.cli.admin.OperatorOption;
+import com.wakefield.wex.cli.admin.options.OperatorOption;
 import com.wakefield.wex.client.TradingSession;
-import com.wakefield.wex.config.AccessProtocol;
-import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.accounts.AccessProtocol;
+import com.wakefield.wex.config.accounts.Account;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.LoginFlags;
 import java.time.Duration;

@@ -2,7 +2,7 @@ package com.wakefield.wex.cli.order;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.wakefield.wex.config.EnumNames;
+import com.wakefield.wex.config.text.EnumNames;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.attribute.Attributes;

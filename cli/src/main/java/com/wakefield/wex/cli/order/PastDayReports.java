@@ -1,15 +1,15 @@
 package com.wakefield.wex.cli.order;
 
 import com.wakefield.wex.config.ClusterDirectory;
-import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.partition.stored.StoredPartition;
 import com.wakefield.wex.protocol.ReportListener;
-import com.wakefield.wex.protocol.ReservedCommandIds;
-import com.wakefield.wex.replication.log.IdentityFile;
-import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.protocol.control.ReservedCommandIds;
 import com.wakefield.wex.replication.log.LogVerifier;
-import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.replication.metadata.IdentityFile;
+import com.wakefield.wex.replication.segment.LogSizes;
+import com.wakefield.wex.transport.disk.Disk;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.nio.file.Files;
 import java.util.ArrayList;

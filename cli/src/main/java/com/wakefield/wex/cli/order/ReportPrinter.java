@@ -1,7 +1,7 @@
 package com.wakefield.wex.cli.order;
 
 import com.wakefield.wex.cli.output.BufferedOutput;
-import com.wakefield.wex.config.EnumNames;
+import com.wakefield.wex.config.text.EnumNames;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.attribute.AttributeDecoder;

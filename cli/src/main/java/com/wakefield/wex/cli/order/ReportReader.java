@@ -4,10 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.LinkErrors;
-import com.wakefield.wex.config.Service;
-import com.wakefield.wex.gateway.MergeBudget;
-import com.wakefield.wex.gateway.ReportMerger;
-import com.wakefield.wex.gateway.ReportSink;
+import com.wakefield.wex.config.cluster.Service;
+import com.wakefield.wex.gateway.reports.MergeBudget;
+import com.wakefield.wex.gateway.reports.ReportMerger;
+import com.wakefield.wex.gateway.reports.ReportSink;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ReportListener;

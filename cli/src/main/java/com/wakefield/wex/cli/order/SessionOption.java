@@ -2,11 +2,11 @@ package com.wakefield.wex.cli.order;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.wakefield.wex.config.AccessProtocol;
-import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.CredentialsFile;
 import com.wakefield.wex.config.PastDays;
+import com.wakefield.wex.config.accounts.AccessProtocol;
+import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.config.accounts.CredentialsFile;
 import com.wakefield.wex.launcher.DirectoryOption;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,9 +1,9 @@
 package com.wakefield.wex.cli.order;
 
-import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.CredentialsFile;
-import com.wakefield.wex.config.InputException;
+import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.config.accounts.CredentialsFile;
+import com.wakefield.wex.config.text.InputException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package com.wakefield.wex.cli.site;
 
-import com.wakefield.wex.cli.admin.AdminClient;
-import com.wakefield.wex.cli.admin.AdminSubcommand;
+import com.wakefield.wex.cli.admin.client.AdminClient;
+import com.wakefield.wex.cli.admin.options.AdminSubcommand;
 import com.wakefield.wex.config.SiteFile;
 import java.io.IOException;
 import java.nio.file.Path;

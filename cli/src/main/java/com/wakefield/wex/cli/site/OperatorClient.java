@@ -1,10 +1,10 @@
 package com.wakefield.wex.cli.site;
 
 import com.wakefield.wex.admin.Operation;
-import com.wakefield.wex.cli.admin.NodeReplies;
+import com.wakefield.wex.cli.admin.client.NodeReplies;
 import com.wakefield.wex.config.ConfigVersion;
-import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.SiteFile;
+import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.transport.Clock;
 import java.time.Duration;
 import java.util.List;

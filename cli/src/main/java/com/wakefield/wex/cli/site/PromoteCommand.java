@@ -1,13 +1,13 @@
 package com.wakefield.wex.cli.site;
 
 import com.wakefield.wex.admin.Operation;
-import com.wakefield.wex.cli.admin.AdminClient;
-import com.wakefield.wex.cli.admin.AdminSubcommand;
-import com.wakefield.wex.cli.admin.NodeReplies;
+import com.wakefield.wex.cli.admin.client.AdminClient;
+import com.wakefield.wex.cli.admin.client.NodeReplies;
+import com.wakefield.wex.cli.admin.options.AdminSubcommand;
 import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.ConfigVersion;
-import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.SiteFile;
+import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.transport.Clock;
 import com.wakefield.wex.transport.system.SystemClock;
 import java.security.SecureRandom;

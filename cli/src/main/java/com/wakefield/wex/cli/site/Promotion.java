@@ -4,22 +4,22 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.wakefield.wex.admin.Empty;
-import com.wakefield.wex.admin.site.SiteMonitor;
-import com.wakefield.wex.admin.site.SiteMonitor.SiteState;
-import com.wakefield.wex.cli.admin.NodeReplies;
+import com.wakefield.wex.admin.SiteMonitor;
+import com.wakefield.wex.admin.SiteMonitor.SiteState;
+import com.wakefield.wex.cli.admin.client.NodeReplies;
 import com.wakefield.wex.cli.output.TextTable;
 import com.wakefield.wex.config.ConfigOrdinal;
 import com.wakefield.wex.config.ConfigVersion;
-import com.wakefield.wex.config.EnumNames;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.SiteFile;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.text.EnumNames;
 import com.wakefield.wex.replication.backup.JournalCut;
 import com.wakefield.wex.replication.backup.OperatorFork;
 import com.wakefield.wex.server.MaintenanceOperations;
 import com.wakefield.wex.server.MaintenanceOperations.NodeState;
 import com.wakefield.wex.server.site.FencedNode;
-import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.node.Node;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,8 +33,8 @@ import java.util.stream.Stream;
 
 /** Makes a standby site the exchange. Each step leaves a state from which the promotion can be repeated. */
 public record Promotion(OperatorClient client, Request request, PrintWriter output, Consumer<String> progress) {
-    /** A lost site sends no refusal, and the market is down while the promotion waits for it. */
-    private static final Duration OLD_SITE_TIMEOUT = Duration.ofSeconds(3);
+    /** For a node that the promotion can do without. A lost one sends no refusal, and the market is down meanwhile. */
+    private static final Duration OPTIONAL_NODE_TIMEOUT = Duration.ofSeconds(3);
 
     /** The options of {@code wex cluster promote}, and its audit record. {@code timeout} applies to each step. */
     public record Request(
@@ -57,22 +57,34 @@ public record Promotion(OperatorClient client, Request request, PrintWriter outp
         } else {
             activateSite(site, siteFile);
         }
-        List<NodeConfig> servingNodes = site.nodes().stream()
-                .filter(node -> node.kind().isReplicated() || node.kind() == NodeKind.GATEWAY)
-                .toList();
-        NodeReplies<NodeState> states =
-                site.pollNodes(servingNodes, MaintenanceOperations.STATE, Promotion::isServing, site.timeout());
-        if (!site.listNodesWithoutQuorum(states.replies().keySet()).isEmpty()
-                || states.replies().keySet().stream().noneMatch(node -> node.kind() == NodeKind.GATEWAY)) {
-            throw new IllegalStateException(
-                    "this site is active, but does not serve yet; repeat the command to wait again ("
-                            + states.describeFailures() + ")");
-        }
+        NodeReplies<NodeState> states = waitUntilServing(new SiteClient(client, site.nodes(), OPTIONAL_NODE_TIMEOUT));
         if (!states.failures().isEmpty()) {
             progress.accept("warning: " + states.describeFailures());
         }
         progress.accept(
                 "members can cancel at this site; a promotion halts the market until 'wex admin resume --market'");
+    }
+
+    /** Waits for a quorum of each replica set and one gateway. The other nodes may be down or drained. */
+    private NodeReplies<NodeState> waitUntilServing(SiteClient site) {
+        List<NodeConfig> nodes = site.nodes().stream()
+                .filter(node -> node.kind().isReplicated() || node.kind() == NodeKind.GATEWAY)
+                .toList();
+        long deadlineNs = client.getClock().getMonotonicNs() + request.timeout().toNanos();
+        while (true) {
+            NodeReplies<NodeState> states =
+                    site.pollNodes(nodes, MaintenanceOperations.STATE, Promotion::isServing, site.timeout());
+            Set<NodeConfig> servingNodes = states.replies().keySet();
+            if (site.listNodesWithoutQuorum(servingNodes).isEmpty()
+                    && servingNodes.stream().anyMatch(node -> node.kind() == NodeKind.GATEWAY)) {
+                return states;
+            }
+            if (client.getClock().getMonotonicNs() > deadlineNs) {
+                throw new IllegalStateException(
+                        "this site is active, but does not serve yet; repeat the command to wait again ("
+                                + states.describeFailures() + ")");
+            }
+        }
     }
 
     /** A replica that is not ready only verifies its logs, which takes time in proportion to the day. */
@@ -143,7 +155,7 @@ public record Promotion(OperatorClient client, Request request, PrintWriter outp
     /** Returns the journal ends of the old site's replicas that have stopped. */
     private Map<NodeConfig, JournalCut> fenceOldSite(SiteClient site, SiteFile siteFile) {
         SiteClient oldSite = new SiteClient(
-                client, siteFile.otherNodes(), request.isOldSiteFenced() ? OLD_SITE_TIMEOUT : request.timeout());
+                client, siteFile.otherNodes(), request.isOldSiteFenced() ? OPTIONAL_NODE_TIMEOUT : request.timeout());
         Map<NodeConfig, SiteState> states = oldSite.tryCallNodes(oldSite.nodes(), SiteMonitor.QUERY, new Empty())
                 .replies();
         if (states.values().stream().anyMatch(state -> state.generation() > siteFile.generation())) {

@@ -3,8 +3,8 @@ package com.wakefield.wex.cli.site;
 import static java.util.Objects.requireNonNull;
 
 import com.wakefield.wex.cli.output.Timestamps;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeCounts;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeCounts;
 import com.wakefield.wex.replication.backup.JournalCut;
 import com.wakefield.wex.server.site.FencedNode;
 import java.util.Collections;

@@ -2,8 +2,8 @@ package com.wakefield.wex.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.config.Listing;
-import com.wakefield.wex.config.RenamedSymbolsFile.Rename;
+import com.wakefield.wex.config.market.Listing;
+import com.wakefield.wex.config.market.RenamedSymbolsFile.Rename;
 import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.Symbols;

@@ -2,7 +2,7 @@ package com.wakefield.wex.admin;
 
 import com.wakefield.wex.admin.site.SiteTokens;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.node.Node;
 import java.util.function.Consumer;
 
 /** A node that operators control while it runs. Its methods and its handlers run on the node's event loop. */

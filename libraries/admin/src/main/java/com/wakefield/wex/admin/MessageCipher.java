@@ -2,7 +2,7 @@ package com.wakefield.wex.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.wakefield.wex.config.Secrets;
+import com.wakefield.wex.config.accounts.Secrets;
 import com.wakefield.wex.protocol.ProtocolException;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;

@@ -1,11 +1,11 @@
 package com.wakefield.wex.admin;
 
 import com.wakefield.wex.config.ClusterDirectory;
-import com.wakefield.wex.config.ClusterFile;
 import com.wakefield.wex.config.ConfigFiles;
-import com.wakefield.wex.config.InputException;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.cluster.ClusterFile;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.Service;
+import com.wakefield.wex.config.text.InputException;
 import com.wakefield.wex.transport.Endpoint;
 import java.io.IOException;
 import java.net.InetSocketAddress;

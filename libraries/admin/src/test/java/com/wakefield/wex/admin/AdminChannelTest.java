@@ -7,7 +7,7 @@ import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.node.Node;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;

@@ -10,6 +10,7 @@ import com.wakefield.wex.transport.Timer;
 import com.wakefield.wex.transport.timing.OrderLimits;
 import com.wakefield.wex.transport.timing.PeerClock;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each request its deadline on the clock of the session's gateway: its arrival by the fastest recent path, plus
@@ -30,6 +31,7 @@ final class DeadlineClock {
 
     private PeerClock gatewayClock = new PeerClock();
     private Timer timer;
+    private @Nullable WriteTimeWriter writeTimeWriter;
     private int sampleIndex;
     private long arrivalOffsetNs;
     private long exchangeMaxDelayNs;
@@ -44,12 +46,16 @@ final class DeadlineClock {
         sessionMaxDelayNs = OrderLimits.MAX_QUEUED_NS + MILLISECONDS.toNanos(allowanceMs);
     }
 
-    /** Call this before sending the login, so that the first reply precedes its acceptance. */
+    /** Call this just before appending and flushing the login, so that the first reply precedes its acceptance. */
     void start(Connection connection) {
         gatewayClock = new PeerClock();
-        timer = loop.createTimer(() -> requestTime(connection));
+        writeTimeWriter = new WriteTimeWriter(connection, () -> loop.getNowNs() + arrivalOffsetNs);
+        timer = loop.createTimer(() -> {
+            appendTimeRequest(connection);
+            connection.flush();
+        });
         timer.scheduleRepeating(INTERVAL_NS);
-        requestTime(connection);
+        appendTimeRequest(connection);
     }
 
     void stop() {
@@ -75,6 +81,13 @@ final class DeadlineClock {
         exchangeMaxDelayNs = reply.maxDelayNs();
     }
 
+    /** Call this before appending a request. */
+    void appendWriteTime() {
+        if (writeTimeWriter != null && gatewayClock.hasSample()) {
+            writeTimeWriter.startBatchIfNone();
+        }
+    }
+
     /** Returns the deadline of a request that is sent at the event loop's time. */
     long computeDeadlineNs() {
         return gatewayClock.hasSample()
@@ -87,8 +100,7 @@ final class DeadlineClock {
         return arrivalOffsetNs - gatewayClock.toPeerTimeNs(0) + Math.min(exchangeMaxDelayNs, sessionMaxDelayNs);
     }
 
-    private void requestTime(Connection connection) {
+    private void appendTimeRequest(Connection connection) {
         connection.append(encoder).clientTimeNs(loop.getClock().getMonotonicNs());
-        connection.flush();
     }
 }

@@ -192,6 +192,7 @@ final class RetryQueue {
     private void appendRequest(StoredRequest stored, Connection connection, int loginNumber) {
         RequestDecoder request = stored.getRequest();
         Attributes attributes = getAttributes(request);
+        deadlineClock.appendWriteTime();
         Requests.copy(
                 request,
                 connection

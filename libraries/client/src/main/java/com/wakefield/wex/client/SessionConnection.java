@@ -232,12 +232,12 @@ final class SessionConnection implements GatewayConnector.Handler {
             orderLister.restartListing();
         }
         throttle.setCredit(0, loop.getNowNs());
-        deadlineClock.start(connection);
         gatewayFinder.enableQueries(connection, connector.getEndpoint(), options.gateways());
         if (siteToken != null) {
             connection.append(new SiteTokenEncoder(), siteToken, 0, siteToken.capacity());
         }
         positions.appendResumeMessages(connection, openingLoginNumbersByPartition::get);
+        deadlineClock.start(connection);
         connection
                 .append(new LoginEncoder())
                 .tradingDay(tradingDay)
@@ -247,6 +247,8 @@ final class SessionConnection implements GatewayConnector.Handler {
                 .highestSentOrderId(retryQueue.getHighestSentOrderId())
                 .loginFlags((short) options.loginFlags())
                 .cancelOnDisconnectMs(options.cancelOnDisconnectMs());
+        // After a gateway's failure, this iteration may still have the logins of many other sessions to encode.
+        connection.flush();
     }
 
     @Override
@@ -310,6 +312,8 @@ final class SessionConnection implements GatewayConnector.Handler {
             if (!caughtUp) {
                 replayProgress.onReport(report);
             }
+        } else if (report.reportType() == ReportType.NOTICE && report.reason() == Reason.PARTITION_RECOVERED) {
+            positions.recordVoidNotice(report);
         }
         if (report.requestId() != 0) {
             retryQueue.onAnswer(report, partitionCount);
@@ -335,7 +339,7 @@ final class SessionConnection implements GatewayConnector.Handler {
         if (stream.nextReportSequence() < 1) {
             throw new ProtocolException("nextReportSequence " + stream.nextReportSequence() + " is not positive");
         }
-        positions.set(stream.session(), stream.partition(), stream.nextReportSequence() - 1);
+        positions.openStream(stream.session(), stream.partition(), stream.nextReportSequence() - 1);
         replayProgress.onStreamOpened(stream);
         if (loggedIn) {
             unconfirmedPartitions.clear(stream.partition());
@@ -356,7 +360,9 @@ final class SessionConnection implements GatewayConnector.Handler {
         // From now on, a stream whose start was never received may hold reports of this object's requests.
         replayStart = ReplayStart.START_OF_DAY;
         replayProgress.setStreamCount(accepted.streamCount());
-        retryQueue.resend(connection, loginNumber, getMinCreationNs()).forEach(this::answerUnavailable);
+        List<RetryQueue.Withdrawal> withdrawals = retryQueue.resend(connection, loginNumber, getMinCreationNs());
+        connection.flush();
+        withdrawals.forEach(this::answerUnavailable);
         connector.onLoginAccepted();
         listener.onLogin();
     }

@@ -24,6 +24,11 @@ public final class StreamPositions {
     /** A partition that has lost reports uses their numbers again, but in another history. */
     private final Long2ObjectHashMap<StreamHistory> histories = new Long2ObjectHashMap<>();
 
+    /** The streams that have moved back, each with the position to resume from until its notice is delivered. */
+    private final Long2ObjectHashMap<StreamEnd> positionsBeforeNotice = new Long2ObjectHashMap<>();
+
+    private record StreamEnd(long lastSequence, StreamHistory history) {}
+
     /** Returns the last report of a stream, or a negative number if it is unknown. */
     public long get(int session, int partition) {
         return lastSequences.get(composeKey(session, partition));
@@ -52,6 +57,23 @@ public final class StreamPositions {
         setHistory(position.session(), position.partition(), StreamHistory.parseText(position.history()));
     }
 
+    /** Records a {@code StreamOpened}. Only a position with its history can locate the same fork in a later login. */
+    void openStream(int session, int partition, long lastReportSequence) {
+        long key = composeKey(session, partition);
+        if (lastReportSequence < get(session, partition)
+                && !positionsBeforeNotice.containsKey(key)
+                && !getHistory(session, partition).equals(StreamHistory.UNKNOWN)) {
+            positionsBeforeNotice.put(key, getResumeEnd(key, get(session, partition)));
+        }
+        set(session, partition, lastReportSequence);
+    }
+
+    /** Records a notice without a number, which voids the reports after its {@code previousOrderId}. */
+    void recordVoidNotice(ReportDecoder notice) {
+        positionsBeforeNotice.remove(composeKey(notice.session(), notice.partition()));
+        set(notice.session(), notice.partition(), notice.previousOrderId());
+    }
+
     /** Records a sequenced report, which must be the next of its stream. */
     void advance(ReportDecoder report) {
         long key = composeKey(report.session(), report.partition());
@@ -59,6 +81,9 @@ public final class StreamPositions {
         if (!lastSequences.replace(key, sequence - 1, sequence)) {
             throw new ProtocolException("report " + sequence + " of session " + report.session() + " in partition "
                     + report.partition() + " does not follow report " + lastSequences.get(key));
+        }
+        if (!positionsBeforeNotice.isEmpty()) {
+            positionsBeforeNotice.remove(key);
         }
     }
 
@@ -71,13 +96,14 @@ public final class StreamPositions {
         lastSequences.forEachLong((key, sequence) -> {
             int session = (int) (key >> Integer.SIZE);
             int partition = (int) key;
+            StreamEnd end = getResumeEnd(key, sequence);
             connection
                     .append(new ResumeStreamEncoder())
-                    .lastReportSequence(sequence)
+                    .lastReportSequence(end.lastSequence())
                     .session(session)
                     .partition(partition)
                     .openingLoginNumber(openingLoginNumbersByPartition.applyAsInt(partition));
-            byte[] history = getHistory(session, partition).encode();
+            byte[] history = end.history().encode();
             connection
                     .append(new StreamSegmentsEncoder(), new UnsafeBuffer(history), 0, history.length)
                     .session(session)
@@ -91,13 +117,21 @@ public final class StreamPositions {
 
     List<StreamPosition> toList(int tradingDay) {
         List<StreamPosition> positions = new ArrayList<>();
-        lastSequences.forEachLong((key, sequence) -> positions.add(new StreamPosition(
-                (int) (key >> Integer.SIZE),
-                (int) key,
-                sequence,
-                tradingDay,
-                histories.getOrDefault(key, StreamHistory.UNKNOWN).formatText())));
+        lastSequences.forEachLong((key, sequence) -> {
+            StreamEnd end = getResumeEnd(key, sequence);
+            positions.add(new StreamPosition(
+                    (int) (key >> Integer.SIZE),
+                    (int) key,
+                    end.lastSequence(),
+                    tradingDay,
+                    end.history().formatText()));
+        });
         return positions;
+    }
+
+    private StreamEnd getResumeEnd(long key, long lastSequence) {
+        StreamEnd end = positionsBeforeNotice.get(key);
+        return end != null ? end : new StreamEnd(lastSequence, histories.getOrDefault(key, StreamHistory.UNKNOWN));
     }
 
     static long composeKey(int session, int partition) {

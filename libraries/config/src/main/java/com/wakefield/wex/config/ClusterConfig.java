@@ -1,6 +1,20 @@
 package com.wakefield.wex.config;
 
-import com.wakefield.wex.protocol.SessionRules;
+import com.wakefield.wex.config.accounts.AccessProtocol;
+import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.config.accounts.MemberRules;
+import com.wakefield.wex.config.cluster.ClusterDay;
+import com.wakefield.wex.config.cluster.ClusterSettings;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeCounts;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.cluster.Service;
+import com.wakefield.wex.config.cluster.TlsSettings;
+import com.wakefield.wex.config.market.Listing;
+import com.wakefield.wex.config.market.MarketCommand;
+import com.wakefield.wex.config.market.RenamedSymbolsFile;
+import com.wakefield.wex.config.text.Names;
+import com.wakefield.wex.protocol.control.SessionRules;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.NodeIdentity;

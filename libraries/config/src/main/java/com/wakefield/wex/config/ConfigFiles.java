@@ -2,6 +2,18 @@ package com.wakefield.wex.config;
 
 import static java.util.stream.Collectors.toMap;
 
+import com.wakefield.wex.config.accounts.CredentialsFile;
+import com.wakefield.wex.config.accounts.DisabledMembersFile;
+import com.wakefield.wex.config.accounts.MembersFile;
+import com.wakefield.wex.config.accounts.OperatorsFile;
+import com.wakefield.wex.config.accounts.RemovedSessionsFile;
+import com.wakefield.wex.config.cluster.ClusterFile;
+import com.wakefield.wex.config.market.EndedDaysFile;
+import com.wakefield.wex.config.market.RenamedSymbolsFile;
+import com.wakefield.wex.config.market.StartOfDayFile;
+import com.wakefield.wex.config.market.SymbolsFile;
+import com.wakefield.wex.config.text.InputException;
+import com.wakefield.wex.config.text.TextFiles;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.nio.file.Files;
 import java.nio.file.Path;

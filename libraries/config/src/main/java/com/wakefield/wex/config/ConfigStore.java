@@ -1,5 +1,11 @@
 package com.wakefield.wex.config;
 
+import com.wakefield.wex.config.accounts.OperatorsFile;
+import com.wakefield.wex.config.cluster.ClusterFile;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.text.InputException;
+import com.wakefield.wex.config.text.LockFile;
+import com.wakefield.wex.config.text.TextFiles;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;

@@ -2,6 +2,13 @@ package com.wakefield.wex.config;
 
 import static java.util.stream.Collectors.toMap;
 
+import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.market.Listing;
+import com.wakefield.wex.config.market.StartOfDayFile;
+import com.wakefield.wex.config.text.EnumNames;
+import com.wakefield.wex.config.text.Names;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

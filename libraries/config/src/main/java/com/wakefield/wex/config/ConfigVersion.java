@@ -1,5 +1,7 @@
 package com.wakefield.wex.config;
 
+import com.wakefield.wex.config.accounts.OperatorsFile;
+import com.wakefield.wex.config.market.EndedDaysFile;
 import com.wakefield.wex.transport.Credentials;
 import java.nio.file.Path;
 import java.util.List;

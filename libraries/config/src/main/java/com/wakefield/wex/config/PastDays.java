@@ -1,5 +1,7 @@
 package com.wakefield.wex.config;
 
+import com.wakefield.wex.config.cluster.ClusterFile;
+import com.wakefield.wex.config.text.InputException;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,5 +1,6 @@
 package com.wakefield.wex.config;
 
+import com.wakefield.wex.config.text.AtomicFile;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -2,6 +2,11 @@ package com.wakefield.wex.config;
 
 import static java.util.stream.Collectors.joining;
 
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeTables;
+import com.wakefield.wex.config.cluster.TomlSection;
+import com.wakefield.wex.config.text.EnumNames;
+import com.wakefield.wex.config.text.TextFiles;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;

@@ -8,9 +8,7 @@ import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LoginFlags;
 import com.wakefield.wex.protocol.MarketRules;
-import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.Recoveries;
-import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.auction.AuctionRules;
 import com.wakefield.wex.protocol.auction.HaltReason;
 import com.wakefield.wex.protocol.auction.VolatilityRules;
@@ -41,6 +39,8 @@ import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.TimerInputDecoder;
 import com.wakefield.wex.protocol.codec.TradeBreakInputDecoder;
 import com.wakefield.wex.protocol.codec.VolatilityRulesInputDecoder;
+import com.wakefield.wex.protocol.control.PartitionRules;
+import com.wakefield.wex.protocol.control.SessionRules;
 import com.wakefield.wex.protocol.trade.TradeBreak;
 import java.util.List;
 import java.util.Optional;
@@ -172,8 +172,8 @@ final class MarketControl {
     private void onPartitionRules(PartitionRulesInputDecoder input) {
         PartitionRules previousRules = state.rules;
         state.rules = PartitionRules.decode(input);
-        state.sweepDebt.clear();
-        state.getSessions().forEach(session -> session.sweepDebt.clear());
+        state.sweepLimiter.clear();
+        state.getSessions().forEach(session -> session.sweepLimiter.clear());
         if (previousRules.version() == MarketRules.MIN_VERSION && state.rules.version() > previousRules.version()) {
             upgradeState();
         }

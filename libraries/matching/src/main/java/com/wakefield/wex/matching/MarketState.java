@@ -13,16 +13,16 @@ import com.wakefield.wex.matching.book.PriceLevels;
 import com.wakefield.wex.matching.book.PriceTrie;
 import com.wakefield.wex.matching.book.RecordPool;
 import com.wakefield.wex.matching.hidden.ReserveOrders;
-import com.wakefield.wex.matching.sweep.SweepDebt;
+import com.wakefield.wex.matching.sweep.SweepRateLimiter;
 import com.wakefield.wex.matching.trade.CrossLog;
 import com.wakefield.wex.matching.volatility.BandedBooks;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.MarketStatus;
-import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.Recoveries;
-import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.auction.HaltReason;
+import com.wakefield.wex.protocol.control.PartitionRules;
+import com.wakefield.wex.protocol.control.SessionRules;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -74,7 +74,7 @@ public final class MarketState implements AutoCloseable {
      */
     public final Queue<Session> cancelingSessions = new ArrayDeque<>();
 
-    public final SweepDebt sweepDebt = new SweepDebt(MarketRules.PARTITION_SWEEPS_PER_PERIOD);
+    public final SweepRateLimiter sweepLimiter = new SweepRateLimiter(MarketRules.PARTITION_SWEEPS_PER_PERIOD);
 
     public PartitionRules rules = PartitionRules.BEFORE_START_OF_DAY;
     public int tradingDay;
@@ -86,6 +86,7 @@ public final class MarketState implements AutoCloseable {
     public boolean isMarketHalted;
     public HaltReason marketHaltReason = HaltReason.NONE;
 
+    private final BitSet sessionIds = new BitSet();
     private @Nullable Session[] sessions = new Session[0];
 
     @Nullable
@@ -175,7 +176,7 @@ public final class MarketState implements AutoCloseable {
     }
 
     public List<Session> getSessions() {
-        return Arrays.stream(sessions).filter(Objects::nonNull).toList();
+        return sessionIds.stream().mapToObj(this::getSession).toList();
     }
 
     public Session findOrAddSession(int id) {
@@ -187,6 +188,7 @@ public final class MarketState implements AutoCloseable {
         }
         if (sessions[id] == null) {
             sessions[id] = new Session(id);
+            sessionIds.set(id);
         }
         return getSession(id);
     }

@@ -1,8 +1,8 @@
 package com.wakefield.wex.matching;
 
 import com.wakefield.wex.matching.book.Order;
-import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.control.PartitionRules;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.NavigableMap;

@@ -261,11 +261,11 @@ public final class Matcher {
      */
     private boolean prepareSweep(
             Session session, Request request, int openQuantity, long oppositeSide, int flags, int limitKey) {
-        if (meter.isOverLimit(session.sweepDebt)) {
+        if (meter.isOverLimit(session.sweepLimiter)) {
             reports.reportRefused(session, request, ReportType.BUSY, Reason.NONE);
             return false;
         }
-        boolean needsPreview = meter.isOverLimit(state.sweepDebt)
+        boolean needsPreview = meter.isOverLimit(state.sweepLimiter)
                 || state.hasCoveredOrders()
                 || protections.needsPreview(session, flags);
         return !needsPreview || previewSweep(session, request, openQuantity, oppositeSide, flags, limitKey);
@@ -274,7 +274,7 @@ public final class Matcher {
     private boolean previewSweep(
             Session session, Request request, int openQuantity, long oppositeSide, int flags, int limitKey) {
         int quantity = OrderFlags.isPostOnly(flags) ? 1 : openQuantity;
-        boolean isPartitionOverLimit = meter.isOverLimit(state.sweepDebt);
+        boolean isPartitionOverLimit = meter.isOverLimit(state.sweepLimiter);
         int maxCount = isPartitionOverLimit ? meter.getFreeCount() : state.rules.maxSweepOrders();
         preview.simulateSweep(session, request, flags, quantity, oppositeSide, limitKey, maxCount);
         boolean exceedsFreeCount = isPartitionOverLimit

@@ -9,8 +9,8 @@ import com.wakefield.wex.matching.sweep.SweepPreview;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Prices;
-import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.codec.Reason;
+import com.wakefield.wex.protocol.control.SessionRules;
 import java.util.Objects;
 
 /**

@@ -2,10 +2,10 @@ package com.wakefield.wex.matching;
 
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.OrderFlags;
-import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.attribute.ShortSale;
 import com.wakefield.wex.protocol.codec.Reason;
+import com.wakefield.wex.protocol.control.PartitionRules;
 
 /** Checks the fields of a request. Each method returns the reason to reject it, or {@link Reason#NONE}. */
 final class RequestValidator {

@@ -4,11 +4,11 @@ import com.wakefield.wex.matching.book.LatestIdIndex;
 import com.wakefield.wex.matching.book.NativeMemory;
 import com.wakefield.wex.matching.book.OrderList;
 import com.wakefield.wex.matching.book.RecordPool;
-import com.wakefield.wex.matching.sweep.SweepDebt;
+import com.wakefield.wex.matching.sweep.SweepRateLimiter;
 import com.wakefield.wex.protocol.OrderFlags;
-import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.attribute.Attribute;
 import com.wakefield.wex.protocol.attribute.Attributes;
+import com.wakefield.wex.protocol.control.SessionRules;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -48,7 +48,7 @@ public final class Session {
 
     public final LoginHistory loginHistory = new LoginHistory();
     public final MassCancelQueue massCancels = new MassCancelQueue();
-    public final SweepDebt sweepDebt = new SweepDebt(1);
+    public final SweepRateLimiter sweepLimiter = new SweepRateLimiter(1);
 
     /** The attribute that names this session's member in a contra order's fill, padded to whole words. */
     byte[] contraAttribute = {};

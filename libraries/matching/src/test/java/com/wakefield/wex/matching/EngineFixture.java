@@ -1,8 +1,6 @@
 package com.wakefield.wex.matching;
 
-import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.MarketRules;
-import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Reports;
 import com.wakefield.wex.protocol.Requests;
@@ -15,6 +13,8 @@ import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.RequestEncoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.protocol.control.ControlInputs;
+import com.wakefield.wex.protocol.control.PartitionRules;
 import com.wakefield.wex.protocol.trade.TradeFinder;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,21 +24,21 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 
 /** An engine with two symbols and two sessions, whose reports and book changes are recorded as text. */
-abstract class EngineFixture {
-    static final long ACME = Symbols.encode("ACME");
-    static final long BOLT = Symbols.encode("BOLT");
+public abstract class EngineFixture {
+    public static final long ACME = Symbols.encode("ACME");
+    public static final long BOLT = Symbols.encode("BOLT");
     static final int BUYER = 1;
-    static final int SELLER = 2;
-    static final int MAX_OPEN_ORDERS = 20_000;
+    public static final int SELLER = 2;
+    public static final int MAX_OPEN_ORDERS = 20_000;
 
-    final List<String> bookChanges = new ArrayList<>();
+    public final List<String> bookChanges = new ArrayList<>();
     private final List<String> reports = new ArrayList<>();
     private final List<ReportDecoder> allReports = new ArrayList<>();
-    final MatchingEngine engine = new MatchingEngine(report -> {
+    public final MatchingEngine engine = new MatchingEngine(report -> {
         reports.add(describeReport(report));
         allReports.add(Reports.decodeFrame(Reports.copyFrame(report)));
     });
-    final InputWriter inputs = new InputWriter(engine);
+    public final InputWriter inputs = new InputWriter(engine);
 
     @BeforeEach
     void openMarket() {
@@ -55,15 +55,16 @@ abstract class EngineFixture {
         engine.close();
     }
 
-    List<String> enterBuy(long orderId, int quantity, String price) {
+    public List<String> enterBuy(long orderId, int quantity, String price) {
         return enterOrder(ACME, Side.BUY, orderId, quantity, price, TimeInForce.DAY);
     }
 
-    List<String> enterSell(long orderId, int quantity, String price) {
+    public List<String> enterSell(long orderId, int quantity, String price) {
         return enterOrder(ACME, Side.SELL, orderId, quantity, price, TimeInForce.DAY);
     }
 
-    List<String> enterOrder(long symbol, Side side, long orderId, int quantity, String price, TimeInForce timeInForce) {
+    public List<String> enterOrder(
+            long symbol, Side side, long orderId, int quantity, String price, TimeInForce timeInForce) {
         return sendRequest(
                 side == Side.BUY ? BUYER : SELLER,
                 Action.ENTER,
@@ -75,7 +76,7 @@ abstract class EngineFixture {
                         .timeInForce(timeInForce));
     }
 
-    List<String> enterOrder(
+    public List<String> enterOrder(
             Side side, long orderId, int quantity, String price, TimeInForce timeInForce, Attributes attributes) {
         OrderInputEncoder input = new OrderInputEncoder();
         DirectBuffer frame = Requests.allocateInput(input);
@@ -93,7 +94,7 @@ abstract class EngineFixture {
         return sendInput(frame);
     }
 
-    List<String> replaceBuy(long firstOrderId, long orderId, int quantity, String price) {
+    public List<String> replaceBuy(long firstOrderId, long orderId, int quantity, String price) {
         return sendRequest(
                 BUYER,
                 Action.REPLACE,
@@ -104,7 +105,7 @@ abstract class EngineFixture {
                         .price(Prices.parse(price)));
     }
 
-    List<String> cancelBuy(long firstOrderId, int quantity) {
+    public List<String> cancelBuy(long firstOrderId, int quantity) {
         return sendRequest(
                 BUYER,
                 Action.CANCEL,
@@ -112,15 +113,15 @@ abstract class EngineFixture {
                 request -> request.firstOrderId(firstOrderId).quantity(quantity));
     }
 
-    List<String> massCancelBuys(long orderId, long symbol) {
+    public List<String> massCancelBuys(long orderId, long symbol) {
         return sendRequest(BUYER, Action.MASS_CANCEL, symbol, request -> request.orderId(orderId));
     }
 
-    List<String> continueMassCancel() {
+    public List<String> continueMassCancel() {
         return collectReports(inputs::continueMassCancel);
     }
 
-    List<String> sendRequest(int session, Action action, long symbol, Consumer<RequestEncoder> fields) {
+    public List<String> sendRequest(int session, Action action, long symbol, Consumer<RequestEncoder> fields) {
         return collectReports(() -> inputs.sendRequest(session, action, symbol, fields));
     }
 
@@ -133,22 +134,22 @@ abstract class EngineFixture {
         }));
     }
 
-    void setLimits(int maxOpenOrders, int maxSweepOrders) {
+    public void setLimits(int maxOpenOrders, int maxSweepOrders) {
         sendInput(ControlInputs.encodePartitionRules(
                 new PartitionRules(MarketRules.VERSION, MAX_OPEN_ORDERS, maxOpenOrders, maxSweepOrders)));
     }
 
-    List<String> sendInput(DirectBuffer input) {
+    public List<String> sendInput(DirectBuffer input) {
         return collectReports(() -> inputs.send(input));
     }
 
-    DirectBuffer encodeBreak(long matchId) {
+    public DirectBuffer encodeBreak(long matchId) {
         TradeFinder finder = new TradeFinder(matchId, engine.getBrokenMatchIds());
         allReports.forEach(finder::onReport);
         return finder.findBreak().orElseThrow().encodeInput();
     }
 
-    List<String> getLevels(Side side) {
+    public List<String> getLevels(Side side) {
         List<String> levels = new ArrayList<>();
         engine.findBook(ACME)
                 .forEachLevel(

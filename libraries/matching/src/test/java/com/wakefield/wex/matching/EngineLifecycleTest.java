@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.wakefield.wex.matching.book.Book;
 import com.wakefield.wex.matching.book.BookSide;
-import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.ProtocolException;
-import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.SelfTradePrevention;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.control.ControlInputs;
+import com.wakefield.wex.protocol.control.SessionRules;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,23 +1,23 @@
 package com.wakefield.wex.matching;
 
-import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.Prices;
-import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ContinueInputEncoder;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.RequestEncoder;
 import com.wakefield.wex.protocol.codec.StartDayInputEncoder;
+import com.wakefield.wex.protocol.control.ControlInputs;
+import com.wakefield.wex.protocol.control.SessionRules;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** Encodes journal inputs and passes each to a handler. */
-final class InputWriter {
+public final class InputWriter {
     static final int TRADING_DAY = 20_270_108;
     static final int PARTITION = 7;
 
@@ -25,11 +25,11 @@ final class InputWriter {
     private long inputCount;
     private long clockOffsetNs;
 
-    InputWriter(InputHandler handler) {
+    public InputWriter(InputHandler handler) {
         this.handler = handler;
     }
 
-    void startDay(int rulesVersion, int maxOpenOrdersPerSession) {
+    public void startDay(int rulesVersion, int maxOpenOrdersPerSession) {
         send(
                 new StartDayInputEncoder(),
                 input -> input.tradingDay(TRADING_DAY)
@@ -38,12 +38,12 @@ final class InputWriter {
                         .maxOpenOrdersPerSession(maxOpenOrdersPerSession));
     }
 
-    void listSymbol(long symbol) {
+    public void listSymbol(long symbol) {
         send(ControlInputs.encodeSymbolRules(symbol, Prices.parse("10"), 0));
     }
 
     /** Makes {@code session} a member of its own without limits, with login number 1. */
-    void addSession(int session) {
+    public void addSession(int session) {
         send(ControlInputs.encodeSessionRules(session, SessionRules.createUnlimited(100 + session)));
         logIn(session, 1);
     }
@@ -59,7 +59,7 @@ final class InputWriter {
     }
 
     /** Sends a request with login number 1, after {@code fields} has set the rest. */
-    void sendRequest(int session, Action action, long symbol, Consumer<RequestEncoder> fields) {
+    public void sendRequest(int session, Action action, long symbol, Consumer<RequestEncoder> fields) {
         send(
                 new OrderInputEncoder(),
                 input -> fields.accept(input.session(session)
@@ -71,7 +71,7 @@ final class InputWriter {
     }
 
     /** Adds {@code durationNs}, which may be negative, to the timestamps of later inputs. */
-    void advanceClock(long durationNs) {
+    public void advanceClock(long durationNs) {
         clockOffsetNs += durationNs;
     }
 
@@ -81,7 +81,7 @@ final class InputWriter {
         send(buffer);
     }
 
-    void send(DirectBuffer frame) {
+    public void send(DirectBuffer frame) {
         handler.onInput(++inputCount + clockOffsetNs, new Frame().wrap(frame, 0));
     }
 }

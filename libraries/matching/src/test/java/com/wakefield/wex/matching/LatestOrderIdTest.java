@@ -2,9 +2,9 @@ package com.wakefield.wex.matching;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.protocol.ControlInputs;
-import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.control.ControlInputs;
+import com.wakefield.wex.protocol.control.PartitionRules;
 import org.junit.jupiter.api.Test;
 
 class LatestOrderIdTest extends EngineFixture {

@@ -3,7 +3,6 @@ package com.wakefield.wex.matching;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.matching.book.OrderExtensions;
-import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.attribute.Attributes;
@@ -12,6 +11,7 @@ import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.protocol.control.ControlInputs;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -6,12 +6,19 @@ import com.wakefield.wex.matching.book.LevelWindow;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The prices travel far enough for the level window to move several times in each direction. */
 class PriceDriftTest extends EngineFixture {
-    private static final int LEVEL_COUNT = 3 * LevelWindow.MAX_CAPACITY;
+    private static final int LEVEL_COUNT = 3 * LevelWindow.MAX_INITIAL_CAPACITY;
 
     @Test
     void shouldKeepEveryLevelWhileTheBestPriceRisesAndFalls() {
@@ -50,6 +57,39 @@ class PriceDriftTest extends EngineFixture {
         assertThat(enterOrder(ACME, Side.SELL, 2, bidCount - 1, formatPrice(2), TimeInForce.FOK))
                 .endsWith("FILLED #2 1@1.02 leaves=0");
         assertThat(getLevels(Side.BUY)).containsExactly("1@1.01 orders=1");
+    }
+
+    /** With an order at every tick the window grows, and with one at every second tick it does not. */
+    @ParameterizedTest
+    @CsvSource({"1, 1", "2, 1", "3, 2"})
+    void shouldKeepEveryLevelOfAWideBookWhosePricesJump(long seed, int tickStep) {
+        SplittableRandom random = new SplittableRandom(seed);
+        List<Integer> ticksByOrderIndex = new ArrayList<>();
+        NavigableMap<Integer, Integer> orderCountsByTick = new TreeMap<>(Comparator.reverseOrder());
+        int canceledCount = 0;
+        for (int phase = 0; phase < 6; phase++) {
+            int lowestTick = random.nextInt(1, 20_000);
+            int width = random.nextInt(1, 8_000);
+            for (int count = 0; count < 3 * width; count++) {
+                int tick = tickStep * (lowestTick + random.nextInt(width));
+                ticksByOrderIndex.add(tick);
+                orderCountsByTick.merge(tick, 1, Integer::sum);
+                enterBuy(ticksByOrderIndex.size(), 1, formatPrice(tick));
+                if (ticksByOrderIndex.size() - canceledCount >= MAX_OPEN_ORDERS) {
+                    orderCountsByTick.compute(
+                            ticksByOrderIndex.get(canceledCount),
+                            (unused, orderCount) -> orderCount == 1 ? null : orderCount - 1);
+                    cancelBuy(++canceledCount, 0);
+                }
+            }
+
+            assertThat(getLevels(Side.BUY))
+                    .isEqualTo(orderCountsByTick.entrySet().stream()
+                            .map(level -> level.getValue() + "@" + formatPrice(level.getKey()) + " orders="
+                                    + level.getValue())
+                            .toList());
+            engine.validateInvariants();
+        }
     }
 
     private void assertBestBidsDescendFrom(int bestTick) {

@@ -2,15 +2,15 @@ package com.wakefield.wex.matching;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Prices;
-import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.OrderType;
 import com.wakefield.wex.protocol.codec.SelfTradePrevention;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.protocol.control.ControlInputs;
+import com.wakefield.wex.protocol.control.SessionRules;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

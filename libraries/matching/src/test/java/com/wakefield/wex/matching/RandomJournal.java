@@ -1,16 +1,12 @@
 package com.wakefield.wex.matching;
 
 import com.wakefield.wex.protocol.Booleans;
-import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.MarketRules;
-import com.wakefield.wex.protocol.OperatorCancel;
 import com.wakefield.wex.protocol.OrderFlags;
-import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Requests;
-import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.attribute.Attribute;
 import com.wakefield.wex.protocol.attribute.Attributes;
@@ -31,6 +27,10 @@ import com.wakefield.wex.protocol.codec.RequestEncoder;
 import com.wakefield.wex.protocol.codec.SelfTradePrevention;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.protocol.control.ControlInputs;
+import com.wakefield.wex.protocol.control.OperatorCancel;
+import com.wakefield.wex.protocol.control.PartitionRules;
+import com.wakefield.wex.protocol.control.SessionRules;
 import com.wakefield.wex.protocol.trade.TradeBreak;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -8,8 +8,8 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /** The bytes of a report's frame, which a failed assertion prints as fields. */
-record ReportCopy(ByteBuffer frame) {
-    static ReportListener createRecorder(List<ReportCopy> reports) {
+public record ReportCopy(ByteBuffer frame) {
+    public static ReportListener createRecorder(List<ReportCopy> reports) {
         return report -> reports.add(new ReportCopy(ByteBuffer.wrap(Reports.copyFrame(report))));
     }
 

@@ -2,11 +2,11 @@ package com.wakefield.wex.matching;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.protocol.control.ControlInputs;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

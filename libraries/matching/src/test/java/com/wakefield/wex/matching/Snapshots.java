@@ -7,16 +7,16 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 
 /** Converts between engines and snapshots in byte arrays. */
-final class Snapshots {
+public final class Snapshots {
     private Snapshots() {}
 
-    static byte[] write(MatchingEngine engine) throws IOException {
+    public static byte[] write(MatchingEngine engine) throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         engine.writeSnapshot(new DataOutputStream(bytes));
         return bytes.toByteArray();
     }
 
-    static void read(MatchingEngine engine, byte[] snapshot) throws IOException {
+    public static void read(MatchingEngine engine, byte[] snapshot) throws IOException {
         engine.readSnapshot(new DataInputStream(new ByteArrayInputStream(snapshot)));
     }
 }

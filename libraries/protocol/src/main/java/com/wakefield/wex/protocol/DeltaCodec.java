@@ -10,6 +10,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compresses a sequence of similar fixed-size messages, without branches or allocation.
@@ -80,34 +81,31 @@ public final class DeltaCodec {
     }
 
     /**
-     * Like {@link #encode}, for the fields of a report, and for a caller that keeps the previous ones at
-     * {@code previousOffset} of the output array. The JIT compiler does not unroll a loop over the 13 words.
+     * Like {@link #encode}, for the fields of a report, and for a caller that keeps the previous ones in native memory
+     * at {@code previous}. {@code start} is the native address of {@link #getMaxEncodedLength()} bytes. The JIT
+     * compiler does not unroll a loop over the 13 words.
      */
-    public static int encodeReport(byte[] source, int reportOffset, byte[] array, int previousOffset, int offset) {
+    public static int encodeReport(byte[] source, int reportOffset, long previous, long start) {
         Objects.checkFromIndexSize(reportOffset, ReportDecoder.BLOCK_LENGTH, source.length);
-        Objects.checkFromIndexSize(previousOffset, ReportDecoder.BLOCK_LENGTH, array.length);
-        Objects.checkFromIndexSize(offset, REPORT_PREFIX_LENGTH + ReportDecoder.BLOCK_LENGTH, array.length);
         long report = ARRAY_BASE_OFFSET + reportOffset;
-        long previous = ARRAY_BASE_OFFSET + previousOffset;
-        long start = ARRAY_BASE_OFFSET + offset;
         long zeroCounts = 0;
-        zeroCounts = encodeReportWord(source, report, array, previous, start, 0, zeroCounts);
-        zeroCounts = encodeReportWord(source, report, array, previous, start, 1, zeroCounts);
-        zeroCounts = encodeReportWord(source, report, array, previous, start, 2, zeroCounts);
-        zeroCounts = encodeReportWord(source, report, array, previous, start, 3, zeroCounts);
-        zeroCounts = encodeReportWord(source, report, array, previous, start, 4, zeroCounts);
-        zeroCounts = encodeReportWord(source, report, array, previous, start, 5, zeroCounts);
-        zeroCounts = encodeReportWord(source, report, array, previous, start, 6, zeroCounts);
-        zeroCounts = encodeReportWord(source, report, array, previous, start, 7, zeroCounts);
-        zeroCounts = encodeReportWord(source, report, array, previous, start, 8, zeroCounts);
-        zeroCounts = encodeReportWord(source, report, array, previous, start, 9, zeroCounts);
-        zeroCounts = encodeReportWord(source, report, array, previous, start, 10, zeroCounts);
-        zeroCounts = encodeReportWord(source, report, array, previous, start, 11, zeroCounts);
-        zeroCounts = encodeReportWord(source, report, array, previous, start, 12, zeroCounts);
+        zeroCounts = encodeReportWord(source, report, previous, start, 0, zeroCounts);
+        zeroCounts = encodeReportWord(source, report, previous, start, 1, zeroCounts);
+        zeroCounts = encodeReportWord(source, report, previous, start, 2, zeroCounts);
+        zeroCounts = encodeReportWord(source, report, previous, start, 3, zeroCounts);
+        zeroCounts = encodeReportWord(source, report, previous, start, 4, zeroCounts);
+        zeroCounts = encodeReportWord(source, report, previous, start, 5, zeroCounts);
+        zeroCounts = encodeReportWord(source, report, previous, start, 6, zeroCounts);
+        zeroCounts = encodeReportWord(source, report, previous, start, 7, zeroCounts);
+        zeroCounts = encodeReportWord(source, report, previous, start, 8, zeroCounts);
+        zeroCounts = encodeReportWord(source, report, previous, start, 9, zeroCounts);
+        zeroCounts = encodeReportWord(source, report, previous, start, 10, zeroCounts);
+        zeroCounts = encodeReportWord(source, report, previous, start, 11, zeroCounts);
+        zeroCounts = encodeReportWord(source, report, previous, start, 12, zeroCounts);
         long prefix = MAX_REPORT_PREFIX - (zeroCounts >>> Byte.SIZE);
         // Two overlapping stores write its seven bytes.
-        UnsafeApi.putInt(array, start, (int) prefix);
-        UnsafeApi.putInt(array, start + 3, (int) (prefix >>> (3 * Byte.SIZE)));
+        UnsafeApi.putInt(start, (int) prefix);
+        UnsafeApi.putInt(start + 3, (int) (prefix >>> (3 * Byte.SIZE)));
         return REPORT_PREFIX_LENGTH + ReportDecoder.BLOCK_LENGTH - (int) (zeroCounts & 0xff);
     }
 
@@ -130,10 +128,10 @@ public final class DeltaCodec {
 
     /** {@code zeroCounts} has the omitted bytes so far: their sum in the lowest byte, and then four bits per word. */
     private static long encodeReportWord(
-            byte[] source, long report, byte[] array, long previous, long start, int index, long zeroCounts) {
+            byte[] source, long report, long previous, long start, int index, long zeroCounts) {
         int offset = index * Long.BYTES;
-        long zigzag = replacePreviousWord(array, previous + offset, UnsafeApi.getLong(source, report + offset));
-        UnsafeApi.putLong(array, start - (zeroCounts & 0xff) + (REPORT_PREFIX_LENGTH + offset), zigzag);
+        long zigzag = replacePreviousWord(null, previous + offset, UnsafeApi.getLong(source, report + offset));
+        UnsafeApi.putLong(start - (zeroCounts & 0xff) + (REPORT_PREFIX_LENGTH + offset), zigzag);
         long zeroCount = countLeadingZeroBytes(zigzag);
         return zeroCounts + zeroCount + (zeroCount << (Byte.SIZE + index * 4));
     }
@@ -141,7 +139,7 @@ public final class DeltaCodec {
     /**
      * Stores {@code word} at {@code address}, and returns its zigzag-encoded difference from the one that was there.
      */
-    private static long replacePreviousWord(byte[] array, long address, long word) {
+    private static long replacePreviousWord(byte @Nullable [] array, long address, long word) {
         long difference = word - UnsafeApi.getLong(array, address);
         UnsafeApi.putLong(array, address, word);
         return (difference << 1) ^ (difference >> 63);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.wakefield.wex.protocol.codec.ReportDecoder;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -41,7 +42,7 @@ class DeltaCodecTest {
         byte[] reportBytes = new byte[reportLength];
         UnsafeBuffer report = new UnsafeBuffer(reportBytes);
         byte[] expected = new byte[codec.getMaxEncodedLength()];
-        byte[] array = new byte[reportLength + expected.length];
+        UnsafeBuffer memory = new UnsafeBuffer(ByteBuffer.allocateDirect(reportLength + expected.length));
 
         for (int reportIndex = 0; reportIndex < 2_000; reportIndex++) {
             int maxShift = 1 + reportIndex % Long.SIZE;
@@ -49,10 +50,11 @@ class DeltaCodecTest {
                 report.putLong(offset, report.getLong(offset) + (random.nextLong() >> random.nextInt(maxShift)));
             }
             int expectedLength = codec.encode(report, 0, new UnsafeBuffer(expected), 0);
-            int length = DeltaCodec.encodeReport(reportBytes, 0, array, 0, reportLength);
+            long address = memory.addressOffset();
+            byte[] actual = new byte[DeltaCodec.encodeReport(reportBytes, 0, address, address + reportLength)];
+            memory.getBytes(reportLength, actual);
 
-            assertThat(Arrays.copyOfRange(array, reportLength, reportLength + length))
-                    .isEqualTo(Arrays.copyOf(expected, expectedLength));
+            assertThat(actual).isEqualTo(Arrays.copyOf(expected, expectedLength));
         }
     }
 

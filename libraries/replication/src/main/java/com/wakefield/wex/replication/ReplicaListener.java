@@ -1,6 +1,6 @@
 package com.wakefield.wex.replication;
 
-/** The node around a {@link Replica}. All calls are on the event loop. */
+/** The node around a {@code Replica}. All calls are on the event loop. */
 public interface ReplicaListener {
     /**
      * The serving role, the epoch or the applied history has changed. The state machine is replaced only while the role

@@ -1,12 +1,12 @@
 package com.wakefield.wex.replication;
 
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.ClusterDay;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.config.Service;
-import com.wakefield.wex.replication.log.DataIdentity;
-import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.config.cluster.ClusterDay;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.cluster.Service;
+import com.wakefield.wex.replication.metadata.DataIdentity;
+import com.wakefield.wex.replication.segment.LogSizes;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.liveness.Timeouts;
 import java.util.List;
@@ -72,17 +72,17 @@ public record ReplicaOptions(
         return new DataIdentity(day, setName);
     }
 
-    int getOwnGeneration() {
+    public int getOwnGeneration() {
         return generations.get(index);
     }
 
     /** A set that tolerates long pauses needs fewer heartbeats, which are most of an idle replica's CPU time. */
-    long getHeartbeatIntervalNs() {
+    public long getHeartbeatIntervalNs() {
         return Math.max(Timeouts.DEFAULTS.heartbeatIntervalNs(), pauseToleranceNs / HEARTBEATS_PER_TOLERATED_PAUSE);
     }
 
     /** Returns the username of replica {@code replicaIndex} on the links between replicas. */
-    String getUsername(int replicaIndex) {
+    public String getUsername(int replicaIndex) {
         return setName + "/" + replicaIndex;
     }
 

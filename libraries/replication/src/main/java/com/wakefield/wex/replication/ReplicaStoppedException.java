@@ -6,7 +6,7 @@ import com.wakefield.wex.transport.FatalException;
 public final class ReplicaStoppedException extends FatalException {
     private static final long serialVersionUID = 1L;
 
-    ReplicaStoppedException(String message) {
+    public ReplicaStoppedException(String message) {
         super(message);
     }
 }

@@ -40,7 +40,7 @@ public record SavedEntry(JournalEnd end, List<Long> historyIds) {
     }
 
     /** Returns the entry that {@code text}, such as the cause of a halt, names in the form of {@link #toString}. */
-    static Optional<SavedEntry> findInText(String text) {
+    public static Optional<SavedEntry> findInText(String text) {
         return TEXT.matcher(text)
                 .results()
                 .findFirst()
@@ -53,17 +53,17 @@ public record SavedEntry(JournalEnd end, List<Long> historyIds) {
                                 .toList()));
     }
 
-    long getHistoryId() {
+    public long getHistoryId() {
         return historyIds.isEmpty() ? History.NO_ID : historyIds.get(historyIds.size() - 1);
     }
 
     /** Returns whether {@code index} has this entry's epoch, and not only one of that number in another history. */
-    boolean hasEpochIn(JournalIndex index) {
+    public boolean hasEpochIn(JournalIndex index) {
         return index.contains(new JournalEnd(end.lastEpoch(), 0))
                 && index.getHistoryChain().getIdAt(end.lastEpoch()) == getHistoryId();
     }
 
-    boolean isInJournal(JournalIndex index) {
+    public boolean isInJournal(JournalIndex index) {
         return index.contains(end) && hasEpochIn(index);
     }
 

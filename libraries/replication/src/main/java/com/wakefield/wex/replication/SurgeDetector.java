@@ -7,7 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * Detects that a node's logs together grow by more than 16 MiB/s. Background work then leaves the CPUs and the disk to
  * them.
  */
-final class SurgeDetector {
+public final class SurgeDetector {
     private static final long SAMPLE_BYTES = 4 << 20;
     private static final long MAX_SAMPLE_DURATION_NS = MILLISECONDS.toNanos(250);
 
@@ -18,7 +18,7 @@ final class SurgeDetector {
     private long sampleStartNs;
     private long surgeEndNs = Long.MIN_VALUE;
 
-    void recordPosition(long nowNs, long totalLength) {
+    public void recordPosition(long nowNs, long totalLength) {
         if (totalLength - samplePosition >= SAMPLE_BYTES) {
             if (nowNs - sampleStartNs < MAX_SAMPLE_DURATION_NS) {
                 surgeEndNs = nowNs + HOLD_NS;
@@ -28,7 +28,7 @@ final class SurgeDetector {
         }
     }
 
-    boolean isSurging(long nowNs) {
+    public boolean isSurging(long nowNs) {
         return nowNs < surgeEndNs;
     }
 }

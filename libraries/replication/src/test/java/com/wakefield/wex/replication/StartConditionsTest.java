@@ -2,8 +2,8 @@ package com.wakefield.wex.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.config.ClusterDay;
-import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.config.cluster.ClusterDay;
+import com.wakefield.wex.replication.segment.LogSizes;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.Endpoint;
 import java.util.Collections;

@@ -3,16 +3,22 @@ package com.wakefield.wex.replication;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
-import com.wakefield.wex.replication.follower.FollowerServer;
-import com.wakefield.wex.replication.log.RecordBuffer;
-import com.wakefield.wex.replication.log.SegmentFiles;
-import com.wakefield.wex.replication.log.ValueFile;
+import com.wakefield.wex.replication.consensus.FollowerServer;
+import com.wakefield.wex.replication.consensus.Replica;
+import com.wakefield.wex.replication.consensus.ReplicaState;
+import com.wakefield.wex.replication.metadata.ValueFile;
+import com.wakefield.wex.replication.recovery.StorageVerifier;
+import com.wakefield.wex.replication.segment.RecordBuffer;
+import com.wakefield.wex.replication.segment.SegmentFiles;
+import com.wakefield.wex.replication.storage.DataDirectory;
+import com.wakefield.wex.replication.storage.JournalOrigin;
+import com.wakefield.wex.replication.storage.SavedEndRecord;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedHost;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.testsupport.Simulation;
-import com.wakefield.wex.transport.DirectoryIds;
 import com.wakefield.wex.transport.NodeIdentity;
+import com.wakefield.wex.transport.disk.DirectoryIds;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +26,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /** One host of a {@link TestReplicaSet}, across restarts. */
-final class TestReplica implements ReplicaListener {
+public final class TestReplica implements ReplicaListener {
     private final SimulatedHost host;
     private final Supplier<ReplicaOptions> options;
     private SimulatedProcess process;
@@ -35,19 +41,19 @@ final class TestReplica implements ReplicaListener {
         this.options = options;
     }
 
-    void start() {
+    public void start() {
         startProcess(Optional.empty());
     }
 
     /** Ends the running replica and starts the current day, as a process does that survives the change. */
-    void enterCurrentDay() {
+    public void enterCurrentDay() {
         Optional<ReplicaOptions> recoveredAs = replica.findRecoveredOptions();
         crash();
         startProcess(recoveredAs);
     }
 
     /** Starts a process, and cuts the power just before its {@code callCount}th system call. */
-    void startAndLosePowerAt(int callCount, Simulation simulation) {
+    public void startAndLosePowerAt(int callCount, Simulation simulation) {
         start();
         process.crashAtSystemCall(callCount);
         simulation.runUntil(() -> !process.isAlive(), Duration.ofSeconds(60));
@@ -55,16 +61,16 @@ final class TestReplica implements ReplicaListener {
     }
 
     /** Sets what the inputs of a journal without an identity say about it. */
-    void setJournalOrigin(JournalOrigin origin) {
+    public void setJournalOrigin(JournalOrigin origin) {
         journalOrigin = Optional.of(origin);
     }
 
-    SimulatedDisk getRecordDisk() {
+    public SimulatedDisk getRecordDisk() {
         return host.getDisk("records-" + generation);
     }
 
     /** Restores the data directory, and leaves no later position outside it, as a restore of the whole machine does. */
-    void restoreMachine(SimulatedDisk.Image image) {
+    public void restoreMachine(SimulatedDisk.Image image) {
         getDisk().restoreImage(image);
         getRecordDisk().listFiles().stream()
                 .filter(name -> name.endsWith(SavedEndRecord.FILE_NAME))
@@ -72,7 +78,7 @@ final class TestReplica implements ReplicaListener {
     }
 
     /** A restored image gets new file IDs, which a remounted volume or a block-level clone does not. */
-    void keepDirectoryId() {
+    public void keepDirectoryId() {
         long[] values = ValueFile.read(getDisk(), ReplicaState.FILE_NAME, 10);
         values[5] = DirectoryIds.readId(getDisk());
         try (ValueFile epochFile = new ValueFile(getDisk(), ReplicaState.FILE_NAME)) {
@@ -80,7 +86,7 @@ final class TestReplica implements ReplicaListener {
         }
     }
 
-    SimulatedDisk getDataRoot() {
+    public SimulatedDisk getDataRoot() {
         return host.getDisk("data-root");
     }
 
@@ -109,28 +115,28 @@ final class TestReplica implements ReplicaListener {
         });
     }
 
-    void crash() {
+    public void crash() {
         process.crash();
     }
 
-    void losePower() {
+    public void losePower() {
         host.losePower();
     }
 
-    SimulatedProcess getProcess() {
+    public SimulatedProcess getProcess() {
         return process;
     }
 
-    SimulatedDisk getDisk() {
+    public SimulatedDisk getDisk() {
         return host.getDisk("generation-" + generation);
     }
 
-    Replica<TestStateMachine> getReplica() {
+    public Replica<TestStateMachine> getReplica() {
         return replica;
     }
 
     /** Returns the journal's last entry, as a consumer that has seen it knows it. */
-    SavedEntry getLastEntry() {
+    public SavedEntry getLastEntry() {
         return new SavedEntry(
                 replica.getEpoch(),
                 replica.getEndPosition(),
@@ -138,7 +144,7 @@ final class TestReplica implements ReplicaListener {
     }
 
     /** Makes the epoch file say that this replica has voted for {@code historyId}. */
-    void recordVote(long historyId) {
+    public void recordVote(long historyId) {
         long[] values = ValueFile.read(getDisk(), ReplicaState.FILE_NAME, 10);
         values[8] = historyId;
         try (ValueFile epochFile = new ValueFile(getDisk(), ReplicaState.FILE_NAME)) {
@@ -146,12 +152,12 @@ final class TestReplica implements ReplicaListener {
         }
     }
 
-    TestStateMachine getStateMachine() {
+    public TestStateMachine getStateMachine() {
         return replica.getStateMachine();
     }
 
     /** Returns the exception that stopped a process since the last start, or null. */
-    RuntimeException getFailure() {
+    public RuntimeException getFailure() {
         return failure;
     }
 
@@ -159,29 +165,29 @@ final class TestReplica implements ReplicaListener {
         return generation;
     }
 
-    void setGeneration(int generation) {
+    public void setGeneration(int generation) {
         this.generation = generation;
     }
 
-    void startDeliveringResults() {
+    public void startDeliveringResults() {
         deliveringResults = true;
     }
 
-    boolean isServing() {
+    public boolean isServing() {
         return process.isAlive() && replica != null && replica.getServingRole() != ReplicaRole.RECOVERING;
     }
 
-    boolean isPrimary() {
+    public boolean isPrimary() {
         return isServing() && replica.canAppend(replica.getEpoch());
     }
 
-    List<String> listFiles(String regex) {
+    public List<String> listFiles(String regex) {
         return getDisk().listFiles().stream()
                 .filter(name -> name.matches(regex))
                 .toList();
     }
 
-    List<String> findDamagedSubjects() {
+    public List<String> findDamagedSubjects() {
         return StorageVerifier.verifyDirectory(getDisk(), TestReplicaSet.LOG_SIZES).stream()
                 .filter(StorageVerifier.Finding::damaged)
                 .map(StorageVerifier.Finding::subject)
@@ -189,7 +195,7 @@ final class TestReplica implements ReplicaListener {
     }
 
     /** Returns the ID of each input in the intact prefix of a log on disk. */
-    List<Long> readInputIds(LogKind kind) {
+    public List<Long> readInputIds(LogKind kind) {
         List<Long> inputIds = new ArrayList<>();
         RecordBuffer records = new RecordBuffer(LogRecord.HEADER_LENGTH + TestReplicaSet.INPUT_LENGTH);
         try (SegmentFiles files = new SegmentFiles(getDisk(), kind, TestReplicaSet.LOG_SIZES)) {

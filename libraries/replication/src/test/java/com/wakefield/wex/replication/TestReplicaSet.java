@@ -2,14 +2,14 @@ package com.wakefield.wex.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.config.ClusterDay;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.cluster.ClusterDay;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.protocol.codec.LogKind;
+import com.wakefield.wex.replication.consensus.Replica;
 import com.wakefield.wex.replication.follower.FollowerOptions;
-import com.wakefield.wex.replication.follower.FollowerServer;
-import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.replication.segment.LogSizes;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.Credentials;
@@ -24,14 +24,14 @@ import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Three replicas of a {@link TestStateMachine} on simulated hosts. A segment holds about 15 inputs. */
-final class TestReplicaSet implements AutoCloseable {
-    static final LogSizes LOG_SIZES = new LogSizes(8192, 64 * 1024);
-    static final int INPUT_LENGTH = 500;
-    static final long NO_SNAPSHOTS = 1L << 40;
-    static final long SNAPSHOT_INTERVAL_BYTES = 20_000;
+public final class TestReplicaSet implements AutoCloseable {
+    public static final LogSizes LOG_SIZES = new LogSizes(8192, 64 * 1024);
+    public static final int INPUT_LENGTH = 500;
+    public static final long NO_SNAPSHOTS = 1L << 40;
+    public static final long SNAPSHOT_INTERVAL_BYTES = 20_000;
 
-    static final String SET_NAME = "test";
-    static final ClusterDay FIRST_DAY = new ClusterDay(7, 1, 2027_01_08);
+    public static final String SET_NAME = "test";
+    public static final ClusterDay FIRST_DAY = new ClusterDay(7, 1, 2027_01_08);
 
     private final Simulation simulation;
     private final List<TestReplica> replicas = new ArrayList<>();
@@ -39,11 +39,11 @@ final class TestReplicaSet implements AutoCloseable {
     private ClusterDay day = FIRST_DAY;
     private long lastInputId;
 
-    TestReplicaSet(long snapshotIntervalBytes) {
+    public TestReplicaSet(long snapshotIntervalBytes) {
         this(1, false, snapshotIntervalBytes);
     }
 
-    TestReplicaSet(long seed, boolean syncBeforeAck, long snapshotIntervalBytes) {
+    public TestReplicaSet(long seed, boolean syncBeforeAck, long snapshotIntervalBytes) {
         simulation = new Simulation(seed);
         List<Endpoint> endpoints =
                 Stream.of("a", "b", "c").map(host -> new Endpoint(host, 9000)).toList();
@@ -66,16 +66,16 @@ final class TestReplicaSet implements AutoCloseable {
         waitUntil(() -> replicas.stream().allMatch(TestReplica::isServing));
     }
 
-    Simulation getSimulation() {
+    public Simulation getSimulation() {
         return simulation;
     }
 
-    List<TestReplica> getReplicas() {
+    public List<TestReplica> getReplicas() {
         return replicas;
     }
 
     /** Returns the options of a backup or standby of this set. */
-    FollowerOptions createFollowerOptions() {
+    public FollowerOptions createFollowerOptions() {
         List<NodeConfig> nodes = Stream.of("a", "b", "c")
                 .map(host -> new NodeConfig(host, NodeKind.REPLICA, host, Map.of(Service.REPLICATION, 9000), 0, 0, 1))
                 .toList();
@@ -84,23 +84,23 @@ final class TestReplicaSet implements AutoCloseable {
                 day.tradingDay(),
                 nodes,
                 Service.REPLICATION,
-                new Credentials(FollowerServer.USERNAME, "secret"),
+                new Credentials(FollowerOptions.USERNAME, "secret"),
                 0,
                 true);
     }
 
-    TestReplica waitForPrimary() {
+    public TestReplica waitForPrimary() {
         waitUntil(() -> replicas.stream().anyMatch(TestReplica::isPrimary));
         return replicas.stream().filter(TestReplica::isPrimary).findFirst().orElseThrow();
     }
 
-    List<TestReplica> getBackups() {
+    public List<TestReplica> getBackups() {
         TestReplica primary = waitForPrimary();
         return replicas.stream().filter(replica -> replica != primary).toList();
     }
 
     /** Journals one input on {@code primary} without waiting for it, and returns its ID. */
-    long appendInput(Replica<?> primary) {
+    public long appendInput(Replica<?> primary) {
         byte[] bytes = new byte[INPUT_LENGTH / 4];
         simulation.getRandom().nextBytes(bytes);
         UnsafeBuffer input = new UnsafeBuffer(Arrays.copyOf(bytes, INPUT_LENGTH));
@@ -111,7 +111,7 @@ final class TestReplicaSet implements AutoCloseable {
     }
 
     /** Returns at the instant when the primary has applied the last input. */
-    void saveInputs(int inputCount) {
+    public void saveInputs(int inputCount) {
         for (int count = 0; count < inputCount; count++) {
             Replica<?> primary = waitForPrimary().getReplica();
             savedInputIds.add(appendInput(primary));
@@ -120,21 +120,21 @@ final class TestReplicaSet implements AutoCloseable {
     }
 
     /** Runs long enough for pending syncs, snapshots, repairs and compression to finish. */
-    void finishBackgroundWork() {
+    public void finishBackgroundWork() {
         simulation.runFor(Duration.ofSeconds(6));
     }
 
-    void waitUntil(BooleanSupplier condition) {
+    public void waitUntil(BooleanSupplier condition) {
         simulation.runUntil(condition, Duration.ofSeconds(60));
     }
 
-    RuntimeException waitForFailure(TestReplica replica) {
+    public RuntimeException waitForFailure(TestReplica replica) {
         waitUntil(() -> replica.getFailure() != null);
         return replica.getFailure();
     }
 
     /** Asserts that all three replicas serve the same state, and store exactly the saved inputs in both logs. */
-    void assertConvergence() {
+    public void assertConvergence() {
         finishBackgroundWork();
         for (TestReplica replica : replicas) {
             assertThat(replica.getFailure()).doesNotThrowAnyException();
@@ -148,12 +148,12 @@ final class TestReplicaSet implements AutoCloseable {
         }
     }
 
-    ClusterDay getDay() {
+    public ClusterDay getDay() {
         return day;
     }
 
     /** Changes the day that replicas read when they start or {@linkplain TestReplica#enterCurrentDay enter it}. */
-    void setDay(ClusterDay newDay) {
+    public void setDay(ClusterDay newDay) {
         day = newDay;
         clearSavedInputs();
     }
@@ -161,7 +161,7 @@ final class TestReplicaSet implements AutoCloseable {
     /**
      * Runs {@code action} on a copy of the set's data, and returns the copy's last replica. The set ends up stopped.
      */
-    SimulatedDisk.Image runOnCopy(List<SimulatedDisk.Image> copiedImages, Runnable action) {
+    public SimulatedDisk.Image runOnCopy(List<SimulatedDisk.Image> copiedImages, Runnable action) {
         replicas.forEach(TestReplica::crash);
         List<SimulatedDisk.Image> originalImages = createImages();
         List<Long> originalInputIds = List.copyOf(savedInputIds);
@@ -180,12 +180,12 @@ final class TestReplicaSet implements AutoCloseable {
         return result;
     }
 
-    List<SimulatedDisk.Image> createImages() {
+    public List<SimulatedDisk.Image> createImages() {
         return replicas.stream().map(replica -> replica.getDisk().createImage()).toList();
     }
 
     /** Restarts all replicas, which starts another epoch. */
-    void restartAll() {
+    public void restartAll() {
         replicas.forEach(TestReplica::crash);
         replicas.forEach(TestReplica::start);
         waitUntil(() -> replicas.stream().allMatch(TestReplica::isServing));
@@ -196,7 +196,7 @@ final class TestReplicaSet implements AutoCloseable {
     }
 
     /** Declares that every journal has lost the inputs saved so far. */
-    void clearSavedInputs() {
+    public void clearSavedInputs() {
         savedInputIds.clear();
     }
 

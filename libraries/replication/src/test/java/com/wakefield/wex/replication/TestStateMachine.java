@@ -8,22 +8,22 @@ import java.io.DataOutput;
 import java.io.IOException;
 
 /** Counts and hashes its inputs, one per entry, and copies each to the output log. */
-final class TestStateMachine implements StateMachine {
+public final class TestStateMachine implements StateMachine {
     private long inputCount;
     private long stateHash;
     private long restoredInputCount;
 
-    long getInputCount() {
+    public long getInputCount() {
         return inputCount;
     }
 
     /** Returns the input count of the snapshot that this instance started from. */
-    long getRestoredInputCount() {
+    public long getRestoredInputCount() {
         return restoredInputCount;
     }
 
     /** Changes the state without an input, as a determinism bug would. */
-    void corruptState(long delta) {
+    public void corruptState(long delta) {
         stateHash += delta;
     }
 

@@ -1,6 +1,7 @@
 package com.wakefield.wex.transport;
 
 import com.wakefield.wex.transport.tcp.ConnectionOutput;
+import com.wakefield.wex.transport.tcp.OutputBuffer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 
@@ -26,7 +27,7 @@ public final class ByteConnection {
         /** Consumes a prefix of {@code input}. The rest is passed again, followed by newer bytes. */
         void onInput(ByteBuffer input);
 
-        /** Returns the most bytes to take in the read that follows. */
+        /** Returns the most bytes to take in the read that follows, or 0 to skip it in this iteration. */
         default int getMaxReadLength() {
             return Integer.MAX_VALUE;
         }
@@ -141,8 +142,12 @@ public final class ByteConnection {
     private final class SocketHandler implements Socket.Handler, ConnectionOutput.Owner {
         @Override
         public void onReadable() {
+            int maxLength = handler.getMaxReadLength();
+            if (maxLength == 0) {
+                return;
+            }
             try {
-                input.limit(input.position() + Math.min(input.remaining(), handler.getMaxReadLength()));
+                input.limit(input.position() + Math.min(input.remaining(), maxLength));
                 if (socket.read(input) < 0) {
                     handler.onEndOfInput();
                     close();

@@ -13,6 +13,7 @@ import com.wakefield.wex.protocol.codec.HeartbeatDecoder;
 import com.wakefield.wex.protocol.codec.HeartbeatEncoder;
 import com.wakefield.wex.transport.tcp.ConnectionInput;
 import com.wakefield.wex.transport.tcp.ConnectionOutput;
+import com.wakefield.wex.transport.tcp.OutputBuffer;
 import com.wakefield.wex.transport.tcp.RoundTripProbe;
 import java.io.IOException;
 import java.util.Objects;
@@ -168,9 +169,21 @@ public final class Connection {
         return output.isBlocked();
     }
 
-    /** Makes the event loop write this connection first and batch it less, because it carries the traffic of many. */
+    /**
+     * Makes the event loop write this connection first and batch it less, because it carries the traffic of many. Also
+     * calls {@link #makeCompressionOptional}.
+     */
     public void prioritize() {
         output.prioritize();
+        makeCompressionOptional();
+    }
+
+    /**
+     * Skips compression while the event loop {@linkplain EventLoop#isLate is late}, because orders would wait for it.
+     * See journal/late-loops.md.
+     */
+    public void makeCompressionOptional() {
+        output.makeCompressionOptional();
     }
 
     /**
@@ -251,7 +264,7 @@ public final class Connection {
         return input.getArrivalNs();
     }
 
-    /** See {@link ArrivalEstimator#getQueueStartNs}. */
+    /** See {@code ArrivalEstimator.getQueueStartNs}. */
     public long getQueueStartNs() {
         return input.getQueueStartNs();
     }

@@ -4,8 +4,12 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.protocol.codec.DisconnectReason;
-import com.wakefield.wex.transport.StageLatencies.Stage;
 import com.wakefield.wex.transport.auth.CredentialLease;
+import com.wakefield.wex.transport.auth.UnauthenticatedConnections;
+import com.wakefield.wex.transport.disk.IoScheduler;
+import com.wakefield.wex.transport.metrics.EventRecorder;
+import com.wakefield.wex.transport.metrics.StageLatencies;
+import com.wakefield.wex.transport.metrics.StageLatencies.Stage;
 import com.wakefield.wex.transport.tcp.FlushScheduler;
 import com.wakefield.wex.transport.tcp.FrameCompressor;
 import com.wakefield.wex.transport.tcp.FrameReader;
@@ -37,6 +41,9 @@ public final class EventLoop implements AutoCloseable {
 
     /** After a pause, the heartbeats of thousands of connections stay due together. Orders must not wait for all. */
     private static final int MAX_TIMERS_PER_ITERATION = 32;
+
+    /** Ten times a busy loop's usual iteration. Input waits for up to two iterations at each node. */
+    private static final long MAX_TIMELY_ITERATION_NS = MICROSECONDS.toNanos(300);
 
     private static final long POLLING = Long.MAX_VALUE;
 
@@ -253,6 +260,11 @@ public final class EventLoop implements AutoCloseable {
     /** Returns whether this iteration has left input unread in a connection with a read quota. */
     public boolean hasReadBacklog() {
         return frameReader.getBudget().hasBacklog();
+    }
+
+    /** Returns whether this iteration has left input unread, or is so long that more probably waits. */
+    public boolean isLate() {
+        return hasReadBacklog() || nowNs - workStartNs > MAX_TIMELY_ITERATION_NS;
     }
 
     /** Runs one iteration, waiting up to {@code maxWaitNs} for work. A positive result means that more may be ready. */

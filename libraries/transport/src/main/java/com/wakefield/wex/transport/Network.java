@@ -56,7 +56,7 @@ public interface Network {
 
     /**
      * Reserves the descriptor of an outgoing socket that serves one client, and returns false if there is none. Such
-     * sockets share the {@link DescriptorBudget} with the accepted ones.
+     * sockets share the {@code DescriptorBudget} with the accepted ones.
      */
     default boolean tryReserveDescriptor() {
         return true;

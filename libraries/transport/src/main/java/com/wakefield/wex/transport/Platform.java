@@ -4,7 +4,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
-/** Every source of nondeterminism of one {@link EventLoop}, apart from the {@link Disk}. */
+/** Every source of nondeterminism of one {@link EventLoop}, apart from the {@code Disk}. */
 public interface Platform extends AutoCloseable {
     Clock getClock();
 

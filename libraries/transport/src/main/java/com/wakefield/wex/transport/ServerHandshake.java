@@ -8,6 +8,7 @@ import com.wakefield.wex.protocol.codec.ChallengeResponseDecoder;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.IntroductionDecoder;
 import com.wakefield.wex.transport.auth.CredentialLease;
+import com.wakefield.wex.transport.auth.UnauthenticatedConnections;
 import java.security.MessageDigest;
 import java.util.Objects;
 import java.util.random.RandomGenerator;

@@ -44,9 +44,9 @@ public interface Socket {
         return 0;
     }
 
-    /** Returns false only if no input is waiting to be read. */
-    default boolean mayHaveInput() {
-        return true;
+    /** Returns the number of bytes that wait to be read, or {@code Integer.MAX_VALUE} if that is unknown. */
+    default int countUnreadBytes() {
+        return Integer.MAX_VALUE;
     }
 
     void close();

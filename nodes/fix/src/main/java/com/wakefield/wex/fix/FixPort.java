@@ -3,14 +3,14 @@ package com.wakefield.wex.fix;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.wakefield.wex.fix.session.SocketProxy;
-import com.wakefield.wex.transport.ArrivalEstimator;
-import com.wakefield.wex.transport.ConnectProbe;
+import com.wakefield.wex.fix.connection.SocketProxy;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Network;
 import com.wakefield.wex.transport.Socket;
 import com.wakefield.wex.transport.Timer;
+import com.wakefield.wex.transport.liveness.ConnectProbe;
+import com.wakefield.wex.transport.timing.ArrivalEstimator;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

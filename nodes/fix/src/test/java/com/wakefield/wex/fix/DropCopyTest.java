@@ -3,8 +3,8 @@ package com.wakefield.wex.fix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.client.TradingSession;
-import com.wakefield.wex.config.AccessProtocol;
-import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.accounts.AccessProtocol;
+import com.wakefield.wex.config.accounts.Account;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Side;

@@ -13,13 +13,13 @@ import quickfix.Message;
 import quickfix.field.RefSeqNum;
 
 /** Converts between FIX messages and the notation of the tests, such as {@code 35=D|11=A}. */
-final class FixText {
+public final class FixText {
     private static final List<DataDictionary> DICTIONARIES =
             List.of(loadDictionary("FIX44.xml", false), loadDictionary("../../docs/fix/WEX-FIX44.xml", true));
 
     private FixText() {}
 
-    static Map<Integer, String> parseFields(String text) {
+    public static Map<Integer, String> parseFields(String text) {
         Map<Integer, String> fields = new LinkedHashMap<>();
         for (String field : text.split("[|\001]", -1)) {
             if (!field.isEmpty()) {
@@ -30,12 +30,12 @@ final class FixText {
         return fields;
     }
 
-    static boolean isHeaderTag(int tag) {
+    public static boolean isHeaderTag(int tag) {
         return DICTIONARIES.get(0).isHeaderField(tag);
     }
 
     /** Adds BeginString, BodyLength and CheckSum to {@code body}, whose every field ends with a bar. */
-    static String frameBody(String body) {
+    public static String frameBody(String body) {
         String message = ("8=FIX.4.4|9=" + body.length() + "|" + body).replace('|', '\001');
         return message + "10=%03d\001".formatted(message.chars().sum() % 256);
     }

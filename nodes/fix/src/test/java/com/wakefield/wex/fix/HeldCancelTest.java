@@ -3,7 +3,7 @@ package com.wakefield.wex.fix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
-import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.fix.message.WexTags;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.List;

@@ -6,7 +6,7 @@ import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
 import com.wakefield.wex.testsupport.SimulatedProcess;
-import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.node.Node;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;

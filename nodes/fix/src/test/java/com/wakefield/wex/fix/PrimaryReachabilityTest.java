@@ -2,15 +2,16 @@ package com.wakefield.wex.fix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.testsupport.SimulatedNetwork;
 import com.wakefield.wex.testsupport.SimulatedProcess;
-import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.node.Node;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The FIX primary hands over exactly if a backup reaches more partitions. */
@@ -74,6 +75,32 @@ class PrimaryReachabilityTest {
         member.sendLogon("789=3");
         member.expectMessage("35=A");
         member.expectMessage("150=4|11=B");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 0", "true, 2", "false, 0", "false, 2"})
+    void shouldCancelOnceAfterAPowerLossInTheHandover(boolean isSourceLost, int delayMs) {
+        member.enterOrder("11=A");
+        List<NodeConfig> backups = exchange.getFixGateways(Node.Role.BACKUP);
+        for (NodeConfig node : List.of(primary, backups.get(0))) {
+            gateways.forEach(gateway -> network.partition(node.host(), gateway.host()));
+        }
+        member.send("35=F|11=B|41=A");
+        exchange.waitUntil(() -> exchange.getNode(primary).getRole() != Node.Role.PRIMARY);
+        exchange.runForMs(delayMs);
+
+        exchange.getProcess(isSourceLost ? primary : backups.get(1)).getHost().losePower();
+        network.heal();
+        exchange.runForMs(6_000);
+
+        member.reconnect();
+        member.sendLogon("789=3");
+        member.expectMessage("35=A");
+        member.expectMessage("150=4|11=B");
+        member.expectMessage("35=4|123=Y");
+        member.send("35=F|11=B|41=A|97=Y");
+        member.expectMessage("35=9|11=B|39=4|5002=101");
+        member.enterOrder("11=C");
     }
 
     @ParameterizedTest

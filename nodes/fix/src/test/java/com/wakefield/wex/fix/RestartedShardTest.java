@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.client.TradingSession;
-import com.wakefield.wex.config.Account;
-import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.fix.message.WexTags;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;

@@ -1,7 +1,7 @@
 package com.wakefield.wex.fix;
 
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.List;
 import java.util.stream.IntStream;

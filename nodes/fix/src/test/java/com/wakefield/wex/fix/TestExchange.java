@@ -7,36 +7,36 @@ import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.client.SessionListener;
 import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.client.TradingSession;
-import com.wakefield.wex.config.Account;
-import com.wakefield.wex.config.Accounts;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.ClusterSettings;
-import com.wakefield.wex.config.Listing;
-import com.wakefield.wex.config.MemberRules;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeCounts;
-import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.config.NodePlanner;
-import com.wakefield.wex.config.Service;
-import com.wakefield.wex.config.SettingsTable;
+import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.config.accounts.Accounts;
+import com.wakefield.wex.config.accounts.MemberRules;
+import com.wakefield.wex.config.cluster.ClusterSettings;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeCounts;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.cluster.NodePlanner;
+import com.wakefield.wex.config.cluster.Service;
+import com.wakefield.wex.config.cluster.SettingsTable;
+import com.wakefield.wex.config.market.Listing;
 import com.wakefield.wex.fix.state.FixState;
 import com.wakefield.wex.fix.state.SessionState;
 import com.wakefield.wex.gateway.GatewayNode;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Recoveries;
-import com.wakefield.wex.replication.DataDirectory;
-import com.wakefield.wex.replication.JournalSummary;
-import com.wakefield.wex.replication.log.DataIdentity;
 import com.wakefield.wex.replication.log.JournalCopier;
-import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.replication.metadata.DataIdentity;
+import com.wakefield.wex.replication.recovery.JournalSummary;
+import com.wakefield.wex.replication.segment.LogSizes;
+import com.wakefield.wex.replication.storage.DataDirectory;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.node.Node;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,9 +46,9 @@ import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 
 /** Two partitions, two order gateways and one FIX shard on a simulated network, each node on its own host. */
-final class TestExchange implements AutoCloseable {
+public final class TestExchange implements AutoCloseable {
     private static final int TRADING_DAY = 2027_01_08;
-    static final LogSizes LOG_SIZES = new LogSizes(256 * 1024, 64 * 1024);
+    public static final LogSizes LOG_SIZES = new LogSizes(256 * 1024, 64 * 1024);
     private static final int TEN_DOLLARS = Prices.parse("10");
 
     private final Simulation simulation;
@@ -58,24 +58,33 @@ final class TestExchange implements AutoCloseable {
     private final Map<NodeConfig, ManagedNode> nodes = new LinkedHashMap<>();
     private ClusterConfig config;
 
-    TestExchange() {
+    public TestExchange() {
         this(1, FixGatewayNode.MAX_CL_ORD_ID_COUNT);
     }
 
-    static TestExchange createWithAllowanceMs(int transitAllowanceMs) {
+    public static TestExchange createWithAllowanceMs(int transitAllowanceMs) {
         return new TestExchange(LOG_SIZES, Map.of("transit_allowance_ms", Integer.toString(transitAllowanceMs)));
     }
 
-    TestExchange(long seed, int maxClOrdIdCount) {
+    public TestExchange(long seed, int maxClOrdIdCount) {
         this(seed, maxClOrdIdCount, LOG_SIZES, Map.of());
     }
 
     /** {@code changedSettings} has keys and values of the cluster file. */
-    TestExchange(LogSizes fixLogSizes, Map<String, String> changedSettings) {
+    public TestExchange(LogSizes fixLogSizes, Map<String, String> changedSettings) {
         this(1, FixGatewayNode.MAX_CL_ORD_ID_COUNT, fixLogSizes, changedSettings);
     }
 
-    TestExchange(long seed, int maxClOrdIdCount, LogSizes fixLogSizes, Map<String, String> changedSettings) {
+    public TestExchange(long seed, int maxClOrdIdCount, LogSizes fixLogSizes, Map<String, String> changedSettings) {
+        this(seed, maxClOrdIdCount, fixLogSizes, changedSettings, Accounts.ACCOUNTS_PER_OTHER_PROTOCOL);
+    }
+
+    public TestExchange(
+            long seed,
+            int maxClOrdIdCount,
+            LogSizes fixLogSizes,
+            Map<String, String> changedSettings,
+            int fixSessionCount) {
         this.fixLogSizes = fixLogSizes;
         this.simulation = new Simulation(seed);
         this.maxClOrdIdCount = maxClOrdIdCount;
@@ -94,27 +103,27 @@ final class TestExchange implements AutoCloseable {
                         new Listing("ACME", TEN_DOLLARS, 1, 0),
                         new Listing("ZETA", TEN_DOLLARS, 1, 1),
                         new Listing("ZETA.B", TEN_DOLLARS, 1, 1)),
-                Accounts.generate(2, simulation.getRandom()),
+                Accounts.generate(2, fixSessionCount, simulation.getRandom()),
                 "secret");
         config.nodes().forEach(this::startNode);
         waitUntilReady();
     }
 
-    Simulation getSimulation() {
+    public Simulation getSimulation() {
         return simulation;
     }
 
-    ClusterConfig getConfig() {
+    public ClusterConfig getConfig() {
         return config;
     }
 
-    void changeConfig(List<Account> accounts, List<MemberRules> members) {
+    public void changeConfig(List<Account> accounts, List<MemberRules> members) {
         config = config.withAccounts(accounts).withMembers(members);
         nodes.forEach((nodeConfig, node) -> getProcess(nodeConfig).execute(() -> node.onConfigChange(config)));
         runForMs(10);
     }
 
-    void startNode(NodeConfig nodeConfig) {
+    public void startNode(NodeConfig nodeConfig) {
         SimulatedProcess process = simulation.startProcess(nodeConfig.host());
         EventLoop loop = process.getLoop();
         ManagedNode node = switch (nodeConfig.kind()) {
@@ -128,20 +137,20 @@ final class TestExchange implements AutoCloseable {
         nodes.put(nodeConfig, node);
     }
 
-    void killAndWipe(NodeConfig node) {
+    public void killAndWipe(NodeConfig node) {
         getProcess(node).crash();
         getDisk(node).wipe();
         startNode(node);
         waitUntilReady();
     }
 
-    void killAndRestart(NodeConfig node) {
+    public void killAndRestart(NodeConfig node) {
         getProcess(node).crash();
         startNode(node);
     }
 
     /** The shard loses its start records too, so that it looks new. */
-    void restartFixShardWithEmptyDisks() {
+    public void restartFixShardWithEmptyDisks() {
         for (NodeConfig node : config.getFixGateways(0)) {
             getProcess(node).crash();
             getDisk(node).wipe();
@@ -151,7 +160,7 @@ final class TestExchange implements AutoCloseable {
     }
 
     /** Does what the recovery commands do: the set continues from {@code keptPosition} with {@code input}. */
-    void recoverReplicaSet(List<NodeConfig> replicas, long keptPosition, DirectBuffer input) {
+    public void recoverReplicaSet(List<NodeConfig> replicas, long keptPosition, DirectBuffer input) {
         getProcesses(replicas).forEach(SimulatedProcess::crash);
         SimulatedDisk oldDisk = simulation.getHost("operator").getDisk("kept");
         oldDisk.restoreImage(getDisk(replicas.get(0)).createImage());
@@ -172,43 +181,43 @@ final class TestExchange implements AutoCloseable {
         return getProcess(config.nodes().get(0)).getLoop().getClock().getWallClockNs();
     }
 
-    List<SimulatedProcess> getProcesses(List<NodeConfig> nodeConfigs) {
+    public List<SimulatedProcess> getProcesses(List<NodeConfig> nodeConfigs) {
         return nodeConfigs.stream().map(this::getProcess).toList();
     }
 
-    SessionState getFixState(String username) {
+    public SessionState getFixState(String username) {
         FixState state = (FixState)
                 ((FixGatewayNode) getNode(getFixPrimary())).getReplica().getStateMachine();
         return requireNonNull(state.findSession(getAccount(username).session()));
     }
 
-    Node getNode(NodeConfig node) {
+    public Node getNode(NodeConfig node) {
         return nodes.get(node);
     }
 
-    SimulatedProcess getProcess(NodeConfig node) {
+    public SimulatedProcess getProcess(NodeConfig node) {
         return processes.get(node);
     }
 
-    SimulatedDisk getDisk(NodeConfig node) {
+    public SimulatedDisk getDisk(NodeConfig node) {
         return simulation.getHost(node.host()).getDisk("data");
     }
 
-    List<NodeConfig> getFixGateways(Node.Role role) {
+    public List<NodeConfig> getFixGateways(Node.Role role) {
         return config.getFixGateways(0).stream()
                 .filter(node -> getProcess(node).isAlive() && getNode(node).getRole() == role)
                 .toList();
     }
 
-    NodeConfig getFixPrimary() {
+    public NodeConfig getFixPrimary() {
         return getFixGateways(Node.Role.PRIMARY).get(0);
     }
 
-    List<SimulatedProcess> getFixBackupProcesses() {
+    public List<SimulatedProcess> getFixBackupProcesses() {
         return getFixGateways(Node.Role.BACKUP).stream().map(this::getProcess).toList();
     }
 
-    Account getAccount(String username) {
+    public Account getAccount(String username) {
         return config.accounts().stream()
                 .filter(account -> account.credentials().username().equals(username))
                 .findAny()
@@ -216,17 +225,17 @@ final class TestExchange implements AutoCloseable {
     }
 
     /** Connects to the primary, without logging on. */
-    TestInitiator connect(String username) {
+    public TestInitiator connect(String username) {
         TestInitiator initiator = new TestInitiator(this, getAccount(username).credentials());
         initiator.connect(getFixPrimary());
         return initiator;
     }
 
-    TestInitiator logOn(String username) {
+    public TestInitiator logOn(String username) {
         return logOn(username, getFixPrimary());
     }
 
-    TestInitiator logOn(String username, NodeConfig node) {
+    public TestInitiator logOn(String username, NodeConfig node) {
         TestInitiator initiator = new TestInitiator(this, getAccount(username).credentials());
         initiator.connect(node);
         initiator.sendLogon("");
@@ -234,7 +243,7 @@ final class TestExchange implements AutoCloseable {
         return initiator;
     }
 
-    TradingSession logInNatively(Credentials credentials, SessionListener listener) {
+    public TradingSession logInNatively(Credentials credentials, SessionListener listener) {
         List<Endpoint> gateways = config.getNodes(NodeKind.GATEWAY).stream()
                 .map(gateway -> gateway.getEndpoint(Service.ORDER))
                 .toList();
@@ -244,12 +253,12 @@ final class TestExchange implements AutoCloseable {
                 listener);
     }
 
-    void waitUntilReady() {
+    public void waitUntilReady() {
         waitUntil(() -> nodes.values().stream().allMatch(Node::isReady)
                 && getFixGateways(Node.Role.PRIMARY).size() == 1);
     }
 
-    void waitUntil(BooleanSupplier condition) {
+    public void waitUntil(BooleanSupplier condition) {
         simulation.runUntil(condition, Duration.ofSeconds(60));
     }
 
@@ -261,11 +270,11 @@ final class TestExchange implements AutoCloseable {
         }
     }
 
-    <T> T pickRandom(List<T> choices) {
+    public <T> T pickRandom(List<T> choices) {
         return choices.get(simulation.getRandom().nextInt(choices.size()));
     }
 
-    void runForMs(long durationMs) {
+    public void runForMs(long durationMs) {
         simulation.runFor(Duration.ofMillis(durationMs));
     }
 

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.ByteConnection;
 import com.wakefield.wex.transport.Credentials;
@@ -24,45 +24,45 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A scripted initiator. It numbers what it sends and validates what it receives, and does nothing else by itself. */
-class TestInitiator {
+public class TestInitiator {
     private static final Pattern TRAILER = Pattern.compile("\00110=\\d{3}\001");
     private static final DateTimeFormatter TIMESTAMP =
             DateTimeFormatter.ofPattern("yyyyMMdd-HH:mm:ss.SSSSSS").withZone(ZoneOffset.UTC);
 
     final TestExchange exchange;
-    final SimulatedProcess process;
-    long nextSeqNum = 1;
+    public final SimulatedProcess process;
+    public long nextSeqNum = 1;
 
     private final Credentials credentials;
     private final Queue<Map<Integer, String>> unreadMessages = new ArrayDeque<>();
     private @Nullable ByteConnection connection;
     private boolean skipsHeartbeats;
 
-    TestInitiator(TestExchange exchange, Credentials credentials) {
+    public TestInitiator(TestExchange exchange, Credentials credentials) {
         this.exchange = exchange;
         this.credentials = credentials;
         this.process = exchange.getSimulation().startProcess(credentials.username());
     }
 
-    void connect(NodeConfig node) {
+    public void connect(NodeConfig node) {
         connection = new ByteConnection(
                 process.getLoop(),
                 process.getLoop().getNetwork().connect(node.getEndpoint(Service.FIX)),
                 new InputHandler());
     }
 
-    ByteConnection getConnection() {
+    public ByteConnection getConnection() {
         return requireNonNull(connection);
     }
 
-    void sendLogon(String extraFields) {
+    public void sendLogon(String extraFields) {
         send("35=A|98=0|108=30|554=" + credentials.password() + "|" + extraFields);
     }
 
     /**
      * Sends a message with a valid header, whose fields {@code text} can override. Without tag 34 it takes a number.
      */
-    void send(String text) {
+    public void send(String text) {
         Map<Integer, String> fields =
                 FixText.parseFields("35=|49=" + credentials.username() + "|56=WEX|52=" + formatNow());
         fields.putAll(FixText.parseFields(text));
@@ -75,36 +75,36 @@ class TestInitiator {
     }
 
     /** Sends a valid header, and after it {@code fields} as they are: in their order, and with any repeats. */
-    void sendVerbatim(String msgType, String fields) {
+    public void sendVerbatim(String msgType, String fields) {
         sendBytes(FixText.frameBody("35=" + msgType + "|49=" + credentials.username() + "|56=WEX|34=" + nextSeqNum++
                 + "|52=" + formatNow() + "|" + fields + "|"));
     }
 
-    void resend(long seqNum, String text) {
+    public void resend(long seqNum, String text) {
         send(text + "|34=" + seqNum + "|43=Y|122=" + formatNow());
     }
 
     /** Sends a day limit order to buy 100 ACME at $10, as far as {@code fields} says nothing else. */
-    void sendOrder(String fields) {
+    public void sendOrder(String fields) {
         send(formatOrder(fields));
     }
 
-    void enterOrder(String fields) {
+    public void enterOrder(String fields) {
         sendOrder(fields);
         expectMessage("35=8|150=0");
     }
 
-    static String formatOrder(String fields) {
+    public static String formatOrder(String fields) {
         return "35=D|55=ACME|54=1|38=100|40=2|44=10|" + fields;
     }
 
-    void sendBytes(String text) {
+    public void sendBytes(String text) {
         getConnection().appendBytes(ISO_8859_1.encode(text));
         getConnection().flush();
     }
 
     /** Waits for the next message, which must have the {@code expected} fields. */
-    Map<Integer, String> expectMessage(String expected) {
+    public Map<Integer, String> expectMessage(String expected) {
         exchange.waitUntil(() -> !unreadMessages.isEmpty());
         Map<Integer, String> message = unreadMessages.remove();
         assertThat(message).containsAllEntriesOf(FixText.parseFields(expected));
@@ -112,38 +112,38 @@ class TestInitiator {
     }
 
     /** Runs for {@code durationMs}, and removes and returns all unread messages. */
-    List<Map<Integer, String>> readMessagesFor(long durationMs) {
+    public List<Map<Integer, String>> readMessagesFor(long durationMs) {
         exchange.runForMs(durationMs);
         List<Map<Integer, String>> messages = List.copyOf(unreadMessages);
         unreadMessages.clear();
         return messages;
     }
 
-    void expectLogout(String expectedText) {
+    public void expectLogout(String expectedText) {
         assertThat(expectMessage("35=5").get(FIX44Tags.Text)).contains(expectedText);
         exchange.waitUntil(getConnection()::isClosed);
     }
 
-    void expectDisconnectWithoutMessage() {
+    public void expectDisconnectWithoutMessage() {
         exchange.runForMs(100);
         assertThat(getConnection().isClosed()).isTrue();
         assertThat(unreadMessages).isEmpty();
     }
 
     /** Reconnects, and logs on with ResetSeqNumFlag. */
-    void logOnWithReset() {
+    public void logOnWithReset() {
         reconnect();
         nextSeqNum = 1;
         sendLogon("141=Y");
         expectMessage("35=A|34=1|141=Y");
     }
 
-    void expectSilence() {
+    public void expectSilence() {
         exchange.runForMs(100);
         assertThat(unreadMessages).isEmpty();
     }
 
-    void reconnect() {
+    public void reconnect() {
         getConnection().close();
         exchange.runForMs(5);
         connect(exchange.getFixPrimary());
@@ -155,11 +155,11 @@ class TestInitiator {
         }
     }
 
-    void skipHeartbeats() {
+    public void skipHeartbeats() {
         skipsHeartbeats = true;
     }
 
-    String formatNow() {
+    public String formatNow() {
         return formatTime(process.getLoop().getClock().getWallClockNs());
     }
 

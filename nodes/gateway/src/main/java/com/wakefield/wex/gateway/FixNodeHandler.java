@@ -1,14 +1,15 @@
 package com.wakefield.wex.gateway;
 
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.gateway.forwarding.PartitionClient;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.FixReachabilityDecoder;
 import com.wakefield.wex.protocol.codec.FixReachabilityEncoder;
-import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
+import com.wakefield.wex.transport.node.ClientDrain;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,41 +1,47 @@
 package com.wakefield.wex.gateway;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import com.wakefield.wex.admin.DeliveryOperations;
 import com.wakefield.wex.admin.DeliveryOperations.Backlogs;
 import com.wakefield.wex.admin.DeliveryOperations.StreamEnd;
 import com.wakefield.wex.admin.ManagedNode;
+import com.wakefield.wex.admin.ObservedEntry;
 import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.admin.OperationRegistry;
-import com.wakefield.wex.admin.SeenEntry;
 import com.wakefield.wex.admin.site.SiteTokens;
-import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeCounts;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeCounts;
+import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.gateway.balancing.ArrivalLog;
 import com.wakefield.wex.gateway.balancing.LocalGateway;
 import com.wakefield.wex.gateway.balancing.SessionBalancer;
+import com.wakefield.wex.gateway.forwarding.PartitionClient;
 import com.wakefield.wex.gateway.inquiry.RefusalLog;
+import com.wakefield.wex.gateway.reports.RequestMeter;
+import com.wakefield.wex.gateway.routing.Directory;
+import com.wakefield.wex.gateway.session.LoginLimiter;
+import com.wakefield.wex.gateway.session.MemberConnection;
+import com.wakefield.wex.gateway.session.MemberConnections;
+import com.wakefield.wex.gateway.session.RefusalVerifier;
+import com.wakefield.wex.gateway.session.SessionRedirector;
 import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.transport.Acceptor;
-import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
-import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.Network;
-import com.wakefield.wex.transport.Node.Role;
 import com.wakefield.wex.transport.liveness.MoveLog;
+import com.wakefield.wex.transport.metrics.MetricSink;
+import com.wakefield.wex.transport.node.ClientDrain;
+import com.wakefield.wex.transport.node.Node.Role;
 import com.wakefield.wex.transport.timing.OrderLimits;
+import com.wakefield.wex.transport.timing.RefusalCause;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -45,10 +51,8 @@ import org.jspecify.annotations.Nullable;
  * can resume any session.
  */
 public final class GatewayNode implements ManagedNode, Acceptor {
-    static final ConnectionOptions MEMBER_OPTIONS = new ConnectionOptions(
-            64 * 1024, 64 << 20, MILLISECONDS.toNanos(250), SECONDS.toNanos(MemberOutput.IDLE_TIMEOUT_SECONDS), true);
     /** Each connection has its own limits, but those of thousands of connections add up to more than a machine has. */
-    static final long MAX_TOTAL_BUFFERED_BYTES = 256 << 20;
+    public static final long MAX_TOTAL_BUFFERED_BYTES = 256 << 20;
 
     /** A buffer's capacity is up to twice its contents, and the rest of the gateway needs memory too. */
     private static final int MEMORY_SHARE_DIVISOR = 4;
@@ -91,7 +95,11 @@ public final class GatewayNode implements ManagedNode, Acceptor {
         this.moveLog = new MoveLog(loop);
         this.arrivalLog = new ArrivalLog(loop, moveLog);
         this.connections = new MemberConnections(
-                loop, maxTotalBufferedBytes, refusalVerifier, new MemberMover(loop, moveLog), this::onGatewayFailure);
+                loop,
+                maxTotalBufferedBytes,
+                refusalVerifier,
+                new SessionRedirector(loop, moveLog),
+                this::onGatewayFailure);
         this.loginLimiter = new LoginLimiter(loop, config.tradingDay());
         this.refusalLog = new RefusalLog(loop, config);
         this.requestMeter = new RequestMeter(
@@ -100,12 +108,12 @@ public final class GatewayNode implements ManagedNode, Acceptor {
                 symbol -> directory.findPartition(symbol) != Directory.UNKNOWN_SYMBOL,
                 refusalLog);
         this.peers = new GatewayPeers(loop, config, node, partitions);
-        new IsolationDetector(loop, partitions, peers, connections.getMover()).start();
+        new IsolationDetector(loop, partitions, peers, connections.getRedirector()).start();
         loop.enablePauseDetection(() -> connections.getCount() > 0);
         this.drain = new ClientDrain(loop);
         this.balancer = new SessionBalancer(loop, config, node, new BalancedGateway(), moveLog);
         this.fixNodeHandler = new FixNodeHandler(config, partitions, drain);
-        this.listener = loop.listen(node.getEndpoint(Service.ORDER), MEMBER_OPTIONS, this);
+        this.listener = loop.listen(node.getEndpoint(Service.ORDER), MemberConnection.OPTIONS, this);
     }
 
     @Override
@@ -155,13 +163,13 @@ public final class GatewayNode implements ManagedNode, Acceptor {
             return new Backlogs(dayCounter, true, connections.listBacklogs(ends));
         });
         registry.register(
-                SeenEntry.QUERY,
+                ObservedEntry.QUERY,
                 (operator, query) -> partitions.stream()
                         .filter(partition -> partition.getIndex() == query.partition())
                         .findAny()
                         .orElseThrow(() -> new OperationException("the cluster has no partition " + query.partition()))
                         .getLocator()
-                        .getSeenEntry());
+                        .getObservedEntry());
     }
 
     @Override
@@ -258,8 +266,23 @@ public final class GatewayNode implements ManagedNode, Acceptor {
         }
 
         @Override
+        public long getSocketRefusalCount() {
+            return directory.getOrderLimits().countRefusals(RefusalCause.SOCKET);
+        }
+
+        @Override
+        public long getCreditCount() {
+            return requestMeter.getCreditCount();
+        }
+
+        @Override
+        public Map<Integer, Long> countRequestsBySession() {
+            return connections.getRedirector().countRequestsBySession();
+        }
+
+        @Override
         public int getLoginCount() {
-            return connections.getMover().getLoginCount();
+            return connections.getRedirector().getLoginCount();
         }
 
         @Override
@@ -283,12 +306,12 @@ public final class GatewayNode implements ManagedNode, Acceptor {
 
         @Override
         public BitSet findMovableSessions() {
-            return connections.getMover().findMovableSessions();
+            return connections.getRedirector().findMovableSessions();
         }
 
         @Override
         public void redirectSessions(BitSet sessions, Endpoint target) {
-            connections.getMover().redirectSessions(sessions, target);
+            connections.getRedirector().redirectSessions(sessions, target);
         }
     }
 }

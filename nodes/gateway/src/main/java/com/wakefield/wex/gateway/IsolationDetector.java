@@ -1,5 +1,8 @@
 package com.wakefield.wex.gateway;
 
+import com.wakefield.wex.gateway.forwarding.PartitionClient;
+import com.wakefield.wex.gateway.routing.Reachability;
+import com.wakefield.wex.gateway.session.SessionRedirector;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.liveness.Timeouts;
 import java.util.List;
@@ -23,7 +26,7 @@ final class IsolationDetector {
     private final EventLoop loop;
     private final List<PartitionClient> partitions;
     private final GatewayPeers peers;
-    private final MemberMover mover;
+    private final SessionRedirector redirector;
 
     /** By partition, when its reachability last changed. */
     private final long[] changeTimesNs;
@@ -31,11 +34,12 @@ final class IsolationDetector {
     private long queryEndNs = Long.MIN_VALUE;
     private long checkCount;
 
-    IsolationDetector(EventLoop loop, List<PartitionClient> partitions, GatewayPeers peers, MemberMover mover) {
+    IsolationDetector(
+            EventLoop loop, List<PartitionClient> partitions, GatewayPeers peers, SessionRedirector redirector) {
         this.loop = loop;
         this.partitions = partitions;
         this.peers = peers;
-        this.mover = mover;
+        this.redirector = redirector;
         this.changeTimesNs = new long[partitions.size()];
     }
 
@@ -77,7 +81,7 @@ final class IsolationDetector {
         if (reachability != Reachability.DOWN
                 && partition.getLocator().getOutageDurationNs() >= REPLY_TIMEOUT_NS
                 && checkCount % CHECKS_PER_MEMBER_QUERY == 0) {
-            mover.sendGatewayQueries(index);
+            redirector.sendGatewayQueries(index);
         }
         if (nowNs - changeTimesNs[index] >= MIN_STABLE_DURATION_NS) {
             moveMembers(partition);
@@ -87,12 +91,12 @@ final class IsolationDetector {
     private void moveMembers(PartitionClient partition) {
         int index = partition.getIndex();
         if (peers.isReachedByPeer(index)) {
-            mover.moveSessions(index, false, login -> true);
+            redirector.moveSessions(index, false, login -> true);
         } else if (partition.getLocator().getReachability() == Reachability.CUT_OFF) {
-            mover.moveSessions(index, hasAnyPrimary(), login -> !login.forwardsQueries());
+            redirector.moveSessions(index, hasAnyPrimary(), login -> !login.forwardsQueries());
         } else if (partition.getLocator().getReachability() == Reachability.PRESUMED_DOWN
                 && mayHaveSilentGateway(partition)) {
-            mover.moveSessions(index, true, login -> !login.forwardsQueries() && login.hasWaitingInput(index));
+            redirector.moveSessions(index, true, login -> !login.forwardsQueries() && login.hasWaitingInput(index));
         }
     }
 

@@ -13,7 +13,7 @@ import com.wakefield.wex.admin.inquiry.OrderEvents;
 import com.wakefield.wex.admin.inquiry.OrderQuery;
 import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.client.TradingSession;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.OpenOrdersPageDecoder;
@@ -92,7 +92,13 @@ class InquiryTest {
         }
         session.cancel(3, ACME);
         session.cancel(2, ACME);
-        exchange.runForMs(10);
+        // Once the index is built, the search for order 1 covers the whole day in one page.
+        exchange.runForMs(5_000);
+        OrderEvents wholeDay =
+                exchange.callNode(exchange.getPrimary(0), OrderQuery.SEARCH, createQuery(1, Long.MAX_VALUE));
+        assertThat(wholeDay.complete()).isTrue();
+        assertThat(wholeDay.searchedUntilNs()).isZero();
+        exchange.getProcess(exchange.getPrimary(0)).getHost().getDisk("data").delete("order-id-index.tmp");
 
         for (long orderId = 1; orderId <= 2; orderId++) {
             OrderEvents page =

@@ -4,12 +4,12 @@ import static com.wakefield.wex.gateway.TestExchange.ACME;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.testsupport.RecordedMetrics;
 import com.wakefield.wex.testsupport.SimulatedProcess;
-import com.wakefield.wex.transport.EventRecorder.Kind;
-import com.wakefield.wex.transport.StageLatencies.Stage;
+import com.wakefield.wex.transport.metrics.EventRecorder.Kind;
+import com.wakefield.wex.transport.metrics.StageLatencies.Stage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -20,20 +20,21 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** A member without the client library: it stays at one gateway and resends nothing. */
-final class PlainMember {
+public final class PlainMember {
     private final TestExchange exchange;
     private final RawConnection connection;
     private long lastRequestId;
 
-    PlainMember(TestExchange exchange, int session) {
+    public PlainMember(TestExchange exchange, int session) {
         this(exchange, session, 1, CancelOnDisconnect.OFF);
     }
 
-    PlainMember(TestExchange exchange, int session, int loginNumber, int cancelOnDisconnectMs) {
+    public PlainMember(TestExchange exchange, int session, int loginNumber, int cancelOnDisconnectMs) {
         this(exchange, session, loginNumber, cancelOnDisconnectMs, 0);
     }
 
-    PlainMember(TestExchange exchange, int session, int loginNumber, int cancelOnDisconnectMs, int gatewayIndex) {
+    public PlainMember(
+            TestExchange exchange, int session, int loginNumber, int cancelOnDisconnectMs, int gatewayIndex) {
         this(
                 exchange,
                 session,
@@ -41,7 +42,7 @@ final class PlainMember {
                 login -> login.loginNumber(loginNumber).cancelOnDisconnectMs(cancelOnDisconnectMs));
     }
 
-    PlainMember(TestExchange exchange, int session, int gatewayIndex, Consumer<LoginEncoder> loginFields) {
+    public PlainMember(TestExchange exchange, int session, int gatewayIndex, Consumer<LoginEncoder> loginFields) {
         this.exchange = exchange;
         this.connection = exchange.authenticate(session, gatewayIndex);
         connection.send(Frames.encode(
@@ -50,28 +51,28 @@ final class PlainMember {
                 () -> !connection.getMessages(LoginAcceptedDecoder::new).isEmpty());
     }
 
-    RawConnection getConnection() {
+    public RawConnection getConnection() {
         return connection;
     }
 
     /** Returns the partitions that LoginAccepted has listed. */
-    int[] getUnconfirmedPartitions() {
+    public int[] getUnconfirmedPartitions() {
         return PartitionLists.decode(
                 connection.getFrames(LoginAcceptedDecoder.TEMPLATE_ID).get(0), new LoginAcceptedDecoder());
     }
 
     /** Returns the grace period that each confirmation so far has stated. */
-    Map<Integer, Integer> getGracePeriodsByPartition() {
+    public Map<Integer, Integer> getGracePeriodsByPartition() {
         return connection.getMessages(StreamOpenedDecoder::new).stream()
                 .collect(Collectors.toMap(StreamOpenedDecoder::partition, StreamOpenedDecoder::cancelOnDisconnectMs));
     }
 
     /** Sends a bid and returns its request ID, which is its order ID too. */
-    long sendOrder(long symbol) {
+    public long sendOrder(long symbol) {
         return sendOrder(symbol, 0);
     }
 
-    long sendOrder(long symbol, int queuedUs) {
+    public long sendOrder(long symbol, int queuedUs) {
         long orderId = ++lastRequestId;
         connection.send(Frames.encode(
                 new OrderRequestEncoder(),
@@ -88,18 +89,18 @@ final class PlainMember {
     }
 
     /** Sends a bid, waits until it is accepted, and returns its ID. */
-    long enterOrder(long symbol) {
+    public long enterOrder(long symbol) {
         long orderId = sendOrder(symbol);
         assertThat(waitForAnswer(orderId).reportType()).isEqualTo(ReportType.ACCEPTED);
         return orderId;
     }
 
-    void sendMassCancel(long symbol) {
+    public void sendMassCancel(long symbol) {
         connection.send(Frames.encodeRequest(Action.MASS_CANCEL, ++lastRequestId, 0, symbol));
     }
 
     /** Returns the request ID. */
-    long sendCancel(long firstOrderId, long symbol) {
+    public long sendCancel(long firstOrderId, long symbol) {
         long requestId = ++lastRequestId;
         connection.send(Frames.encode(
                 new OrderRequestEncoder(),
@@ -111,21 +112,21 @@ final class PlainMember {
         return requestId;
     }
 
-    List<ReportDecoder> getReports() {
+    public List<ReportDecoder> getReports() {
         return connection.getMessages(ReportDecoder::new);
     }
 
-    List<ReportDecoder> getAnswers(long requestId) {
+    public List<ReportDecoder> getAnswers(long requestId) {
         return getReports().stream()
                 .filter(report -> report.requestId() == requestId)
                 .toList();
     }
 
-    ReportDecoder waitForAnswer(long requestId) {
+    public ReportDecoder waitForAnswer(long requestId) {
         return waitForAnswer(requestId, 10_000);
     }
 
-    ReportDecoder waitForAnswer(long requestId, int timeoutMs) {
+    public ReportDecoder waitForAnswer(long requestId, int timeoutMs) {
         for (int elapsedMs = 0; elapsedMs < timeoutMs && getAnswers(requestId).isEmpty(); elapsedMs++) {
             exchange.runForMs(1);
         }

@@ -5,31 +5,31 @@ import com.wakefield.wex.admin.Operation;
 import com.wakefield.wex.admin.OperationRegistry;
 import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.client.StreamPosition;
-import com.wakefield.wex.config.Account;
-import com.wakefield.wex.config.Accounts;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.ClusterSettings;
-import com.wakefield.wex.config.Listing;
-import com.wakefield.wex.config.MemberRules;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeCounts;
-import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.config.NodePlanner;
-import com.wakefield.wex.config.Service;
-import com.wakefield.wex.config.SettingsTable;
+import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.config.accounts.Accounts;
+import com.wakefield.wex.config.accounts.MemberRules;
+import com.wakefield.wex.config.cluster.ClusterSettings;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeCounts;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.cluster.NodePlanner;
+import com.wakefield.wex.config.cluster.Service;
+import com.wakefield.wex.config.cluster.SettingsTable;
+import com.wakefield.wex.config.market.Listing;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.ReplayStart;
-import com.wakefield.wex.replication.Replica;
-import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.replication.consensus.Replica;
+import com.wakefield.wex.replication.segment.LogSizes;
 import com.wakefield.wex.testsupport.RawConnection;
 import com.wakefield.wex.testsupport.SimulatedLink;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
-import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.node.Node;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -44,14 +44,14 @@ import java.util.stream.Stream;
 import org.agrona.collections.MutableLong;
 
 /** Two partitions and two gateways on a simulated network. */
-final class TestExchange implements AutoCloseable {
-    static final int TRADING_DAY = 2027_01_08;
-    static final long ACME = Symbols.encode("ACME");
-    static final long ZETA = Symbols.encode("ZETA");
-    static final int TEN_DOLLARS = Prices.parse("10");
+public final class TestExchange implements AutoCloseable {
+    public static final int TRADING_DAY = 2027_01_08;
+    public static final long ACME = Symbols.encode("ACME");
+    public static final long ZETA = Symbols.encode("ZETA");
+    public static final int TEN_DOLLARS = Prices.parse("10");
 
     /** The drop copy of the member of session 1. */
-    static final int DROP_COPY_SESSION = 5;
+    public static final int DROP_COPY_SESSION = 5;
 
     /** So small that replays and lagging backups read from the disk. */
     private static final LogSizes SMALL_LOG_SIZES = new LogSizes(256 * 1024, 64 * 1024);
@@ -65,7 +65,7 @@ final class TestExchange implements AutoCloseable {
     private final long maxGatewayBufferedBytes;
     private final LogSizes logSizes;
 
-    TestExchange(MemberRules... members) {
+    public TestExchange(MemberRules... members) {
         this(
                 2,
                 SettingsTable.replaceValue(ClusterSettings.DEFAULTS, "reserved_orders", "0"),
@@ -73,22 +73,23 @@ final class TestExchange implements AutoCloseable {
                 members);
     }
 
-    static TestExchange createWithAllowanceMs(int transitAllowanceMs) {
+    public static TestExchange createWithAllowanceMs(int transitAllowanceMs) {
         return new TestExchange(2, createSettings(transitAllowanceMs), GatewayNode.MAX_TOTAL_BUFFERED_BYTES);
     }
 
-    static ClusterSettings createSettings(int transitAllowanceMs) {
+    public static ClusterSettings createSettings(int transitAllowanceMs) {
         return SettingsTable.replaceValue(
                 SettingsTable.replaceValue(ClusterSettings.DEFAULTS, "reserved_orders", "0"),
                 "transit_allowance_ms",
                 Integer.toString(transitAllowanceMs));
     }
 
-    TestExchange(int sessionCount, ClusterSettings settings, long maxGatewayBufferedBytes, MemberRules... members) {
+    public TestExchange(
+            int sessionCount, ClusterSettings settings, long maxGatewayBufferedBytes, MemberRules... members) {
         this(sessionCount, settings, maxGatewayBufferedBytes, SMALL_LOG_SIZES, members);
     }
 
-    TestExchange(
+    public TestExchange(
             int sessionCount,
             ClusterSettings settings,
             long maxGatewayBufferedBytes,
@@ -111,15 +112,15 @@ final class TestExchange implements AutoCloseable {
         waitUntil(() -> nodes.values().stream().allMatch(Node::isReady));
     }
 
-    Simulation getSimulation() {
+    public Simulation getSimulation() {
         return simulation;
     }
 
-    void start(NodeConfig nodeConfig) {
+    public void start(NodeConfig nodeConfig) {
         start(nodeConfig, null);
     }
 
-    void start(NodeConfig nodeConfig, Executor matcherExecutor) {
+    public void start(NodeConfig nodeConfig, Executor matcherExecutor) {
         SimulatedProcess process = simulation.startProcess(nodeConfig.host());
         ManagedNode node = nodeConfig.kind() == NodeKind.GATEWAY
                 ? new GatewayNode(process.getLoop(), config, nodeConfig, maxGatewayBufferedBytes)
@@ -136,7 +137,7 @@ final class TestExchange implements AutoCloseable {
     }
 
     /** Starts a third gateway on its own host, as {@code wex admin add-node} does. */
-    NodeConfig addGateway() {
+    public NodeConfig addGateway() {
         NodeConfig gateway = NodePlanner.planNodes(new NodeCounts(2, 3, 1, List.of()), List.of("host-8"), 9000).stream()
                 .filter(node -> node.name().equals("gateway-2"))
                 .findAny()
@@ -150,7 +151,8 @@ final class TestExchange implements AutoCloseable {
         return gateway;
     }
 
-    void publishConfig(List<NodeConfig> nodeConfigs, List<Account> accounts, Map<Integer, String> removedSessions) {
+    public void publishConfig(
+            List<NodeConfig> nodeConfigs, List<Account> accounts, Map<Integer, String> removedSessions) {
         config = new ClusterConfig(
                 config.day(),
                 config.settings(),
@@ -171,44 +173,44 @@ final class TestExchange implements AutoCloseable {
         });
     }
 
-    SimulatedProcess getProcess(NodeConfig node) {
+    public SimulatedProcess getProcess(NodeConfig node) {
         return processes.get(node);
     }
 
-    ClusterConfig getConfig() {
+    public ClusterConfig getConfig() {
         return config;
     }
 
-    ManagedNode getNode(NodeConfig node) {
+    public ManagedNode getNode(NodeConfig node) {
         return nodes.get(node);
     }
 
-    NodeConfig getGateway(int index) {
+    public NodeConfig getGateway(int index) {
         return config.getNodes(NodeKind.GATEWAY).get(index);
     }
 
-    List<NodeConfig> getReplicas(int partition) {
+    public List<NodeConfig> getReplicas(int partition) {
         return config.getReplicas(partition);
     }
 
-    NodeConfig getPrimary(int partition) {
+    public NodeConfig getPrimary(int partition) {
         return getReplicas(partition).stream()
                 .filter(replica -> nodes.get(replica).getRole() == Node.Role.PRIMARY)
                 .findAny()
                 .orElseThrow();
     }
 
-    List<NodeConfig> getBackups(int partition) {
+    public List<NodeConfig> getBackups(int partition) {
         return getReplicas(partition).stream()
                 .filter(replica -> nodes.get(replica).getRole() == Node.Role.BACKUP)
                 .toList();
     }
 
-    SimulatedLink getLink(NodeConfig source, NodeConfig target) {
+    public SimulatedLink getLink(NodeConfig source, NodeConfig target) {
         return simulation.getNetwork().getLink(source.host(), target.host());
     }
 
-    Credentials getCredentials(int session) {
+    public Credentials getCredentials(int session) {
         return config.accounts().stream()
                 .filter(account -> account.session() == session)
                 .findAny()
@@ -216,22 +218,22 @@ final class TestExchange implements AutoCloseable {
                 .credentials();
     }
 
-    List<Endpoint> getGatewayEndpoints() {
+    public List<Endpoint> getGatewayEndpoints() {
         return config.getNodes(NodeKind.GATEWAY).stream()
                 .map(gateway -> gateway.getEndpoint(Service.ORDER))
                 .toList();
     }
 
-    SessionOptions createOptions(int session, ReplayStart replayStart, List<StreamPosition> positions) {
+    public SessionOptions createOptions(int session, ReplayStart replayStart, List<StreamPosition> positions) {
         return new SessionOptions(getGatewayEndpoints(), getCredentials(session), TRADING_DAY, replayStart, positions);
     }
 
-    SessionOptions createOptions(int session) {
+    public SessionOptions createOptions(int session) {
         return createOptions(session, ReplayStart.START_OF_DAY, List.of());
     }
 
     /** Limits the matcher of {@code node} to about 1,100 orders per millisecond, of 14 bytes of the journal each. */
-    void chargeForMatching(NodeConfig node) {
+    public void chargeForMatching(NodeConfig node) {
         SimulatedProcess process = getProcess(node);
         Replica<?> replica = ((ReplicaNode) getNode(node)).getReplica();
         MutableLong chargedPosition = new MutableLong(replica.getAppliedPosition());
@@ -247,36 +249,36 @@ final class TestExchange implements AutoCloseable {
     }
 
     /** Drops all packets between {@code node} and each of {@code others}. */
-    void cutLinks(NodeConfig node, List<NodeConfig> others) {
+    public void cutLinks(NodeConfig node, List<NodeConfig> others) {
         others.forEach(other -> simulation.getNetwork().partition(node.host(), other.host()));
     }
 
-    void pauseNodes(List<NodeConfig> nodeConfigs) {
+    public void pauseNodes(List<NodeConfig> nodeConfigs) {
         nodeConfigs.forEach(node -> getProcess(node).pause());
     }
 
     /** Pauses two replicas, and waits until the third has stopped serving. */
-    void pausePartition(int partition) {
+    public void pausePartition(int partition) {
         pauseNodes(getBackups(partition));
         runForMs(2_000);
     }
 
-    void resumePartition(int partition) {
+    public void resumePartition(int partition) {
         getReplicas(partition).forEach(replica -> getProcess(replica).resume());
     }
 
-    TestMember connect(SessionOptions options) {
+    public TestMember connect(SessionOptions options) {
         return new TestMember(simulation.startProcess("member"), options);
     }
 
-    TestMember logIn(int session) {
+    public TestMember logIn(int session) {
         TestMember member = connect(new SessionOptions(getGatewayEndpoints(), getCredentials(session), TRADING_DAY));
         waitUntil(member.getSession()::isLoggedIn);
         return member;
     }
 
     /** Logs in a member that knows only one gateway. */
-    TestMember logIn(int session, int gatewayIndex) {
+    public TestMember logIn(int session, int gatewayIndex) {
         List<Endpoint> gateway = List.of(getGatewayEndpoints().get(gatewayIndex));
         TestMember member = connect(new SessionOptions(gateway, getCredentials(session), TRADING_DAY));
         waitUntil(member.getSession()::isLoggedIn);
@@ -284,7 +286,7 @@ final class TestExchange implements AutoCloseable {
     }
 
     /** Authenticates at the first gateway, without logging in. */
-    RawConnection authenticate(int session) {
+    public RawConnection authenticate(int session) {
         return authenticate(session, 0);
     }
 
@@ -314,17 +316,17 @@ final class TestExchange implements AutoCloseable {
         return called.replyType().cast(replies.get(0).join());
     }
 
-    void waitUntil(BooleanSupplier condition) {
+    public void waitUntil(BooleanSupplier condition) {
         simulation.runUntil(condition, Duration.ofSeconds(60));
     }
 
     /** Waits until {@code member} has every answer, and a little longer for any report that should not arrive. */
-    void waitForAnswers(TestMember member) {
+    public void waitForAnswers(TestMember member) {
         waitUntil(() -> member.getSession().getUnansweredCount() == 0);
         runForMs(50);
     }
 
-    void runForMs(long durationMs) {
+    public void runForMs(long durationMs) {
         simulation.runFor(Duration.ofMillis(durationMs));
     }
 

@@ -13,9 +13,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A trading session in its own process that keeps all that it receives. */
-final class TestMember implements SessionListener {
+public final class TestMember implements SessionListener {
     /** The fields of a report that the tests compare. */
-    record Received(
+    public record Received(
             ReportType type,
             Reason reason,
             long orderId,
@@ -37,39 +37,39 @@ final class TestMember implements SessionListener {
         this.session = new TradingSession(process.getLoop(), options, this);
     }
 
-    SimulatedProcess getProcess() {
+    public SimulatedProcess getProcess() {
         return process;
     }
 
-    TradingSession getSession() {
+    public TradingSession getSession() {
         return session;
     }
 
-    List<Received> getReports() {
+    public List<Received> getReports() {
         return reports;
     }
 
-    List<ReportType> getReportTypes() {
+    public List<ReportType> getReportTypes() {
         return reports.stream().map(Received::type).toList();
     }
 
-    String getTerminationCause() {
+    public String getTerminationCause() {
         return terminationCause;
     }
 
-    void setReportListener(Runnable listener) {
+    public void setReportListener(Runnable listener) {
         reportListener = listener;
     }
 
-    int getDisconnectCount() {
+    public int getDisconnectCount() {
         return disconnectCount;
     }
 
-    boolean isTerminated() {
+    public boolean isTerminated() {
         return !terminationCause.isEmpty();
     }
 
-    void enter(long orderId, long symbol, Side side, int quantity) {
+    public void enter(long orderId, long symbol, Side side, int quantity) {
         session.enter(orderId, symbol, side, quantity, TestExchange.TEN_DOLLARS, TimeInForce.DAY);
     }
 

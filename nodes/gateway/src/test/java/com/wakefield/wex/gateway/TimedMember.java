@@ -14,10 +14,10 @@ import java.util.List;
 import org.agrona.collections.LongArrayList;
 
 /** A session of the client library that times its orders on its own clock. All simulated wall clocks agree. */
-final class TimedMember implements SessionListener {
+public final class TimedMember implements SessionListener {
     /** The delays count from the time at which the order was sent. */
-    record Answer(ReportType type, int queuedUs, long sequencingDelayNs, long answerDelayNs) {
-        boolean isAccepted() {
+    public record Answer(ReportType type, int queuedUs, long sequencingDelayNs, long answerDelayNs) {
+        public boolean isAccepted() {
             return type == ReportType.ACCEPTED;
         }
     }
@@ -28,31 +28,31 @@ final class TimedMember implements SessionListener {
     private final LongArrayList sendTimesNs = new LongArrayList();
     private final List<Answer> answers = new ArrayList<>();
 
-    TimedMember(TestExchange exchange, int sessionNumber) {
+    public TimedMember(TestExchange exchange, int sessionNumber) {
         this(
                 exchange,
                 exchange.getSimulation().startProcess("member").getLoop(),
                 exchange.createOptions(sessionNumber));
     }
 
-    TimedMember(TestExchange exchange, EventLoop loop, SessionOptions options) {
+    public TimedMember(TestExchange exchange, EventLoop loop, SessionOptions options) {
         this.exchange = exchange;
         this.clock = loop.getClock();
         this.session = new TradingSession(loop, options, this);
         exchange.waitUntil(session::isCaughtUp);
     }
 
-    TradingSession getSession() {
+    public TradingSession getSession() {
         return session;
     }
 
-    void sendOrder() {
+    public void sendOrder() {
         sendTimesNs.addLong(clock.getWallClockNs());
         session.enter(sendTimesNs.size(), TestExchange.ACME, Side.BUY, 1, TestExchange.TEN_DOLLARS, TimeInForce.DAY);
     }
 
     /** Sends one order after each millisecond. */
-    void sendOrdersForMs(int durationMs) {
+    public void sendOrdersForMs(int durationMs) {
         for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
             sendOrder();
             exchange.runForMs(1);
@@ -60,7 +60,7 @@ final class TimedMember implements SessionListener {
     }
 
     /** Waits for all answers, and returns those since the previous call. */
-    List<Answer> takeAnswers() {
+    public List<Answer> takeAnswers() {
         exchange.waitUntil(() -> session.getUnansweredCount() == 0);
         List<Answer> result = List.copyOf(answers);
         answers.clear();

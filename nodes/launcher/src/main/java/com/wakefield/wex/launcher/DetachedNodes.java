@@ -1,8 +1,8 @@
 package com.wakefield.wex.launcher;
 
 import com.wakefield.wex.config.ClusterDirectory;
-import com.wakefield.wex.config.LockFile;
-import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.text.LockFile;
 import com.wakefield.wex.server.PidFile;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,9 +1,9 @@
 package com.wakefield.wex.launcher;
 
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.Service;
-import com.wakefield.wex.config.TlsSettings;
-import com.wakefield.wex.server.Health;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.Service;
+import com.wakefield.wex.config.cluster.TlsSettings;
+import com.wakefield.wex.server.monitor.Health;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;

@@ -3,9 +3,9 @@ package com.wakefield.wex.launcher;
 import static java.util.stream.Collectors.joining;
 
 import com.wakefield.wex.config.ClusterDirectory;
-import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.server.PidFile;
-import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.node.Node;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;

@@ -3,8 +3,8 @@ package com.wakefield.wex.launcher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.wakefield.wex.config.ClusterDirectory;
-import com.wakefield.wex.config.EnumNames;
-import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.text.EnumNames;
 import com.wakefield.wex.server.MaintenanceOperations;
 import com.wakefield.wex.server.NodeServer;
 import com.wakefield.wex.server.cpu.CpuPlan;

@@ -1,9 +1,9 @@
 package com.wakefield.wex.launcher;
 
-import com.wakefield.wex.config.EnumNames;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.text.EnumNames;
+import com.wakefield.wex.transport.node.Node;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;

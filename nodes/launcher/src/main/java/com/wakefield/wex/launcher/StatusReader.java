@@ -1,9 +1,9 @@
 package com.wakefield.wex.launcher;
 
 import com.wakefield.wex.config.ClusterDirectory;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.server.Health;
+import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.server.PidFile;
+import com.wakefield.wex.server.monitor.Health;
 import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.Optional;

@@ -7,13 +7,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.wakefield.wex.client.feed.Conflation;
 import com.wakefield.wex.client.feed.FeedConnector;
 import com.wakefield.wex.client.feed.PartitionSet;
-import com.wakefield.wex.config.AccessProtocol;
-import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.accounts.AccessProtocol;
+import com.wakefield.wex.config.accounts.Account;
 import com.wakefield.wex.marketdata.conflation.BookFrames;
 import com.wakefield.wex.marketdata.conflation.Conflator;
 import com.wakefield.wex.marketdata.conflation.FeedLimits;
 import com.wakefield.wex.marketdata.conflation.FeedQuotas;
+import com.wakefield.wex.marketdata.conflation.Readiness;
 import com.wakefield.wex.marketdata.conflation.SubscriberSession;
 import com.wakefield.wex.marketdata.conflation.UpdateSink;
 import com.wakefield.wex.marketdata.datagram.DatagramServer;
@@ -44,15 +45,16 @@ import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
 import com.wakefield.wex.protocol.codec.SubscribeRejectedEncoder;
 import com.wakefield.wex.protocol.codec.UnsubscribeBookDecoder;
 import com.wakefield.wex.transport.Acceptor;
-import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.Network;
 import com.wakefield.wex.transport.Timer;
+import com.wakefield.wex.transport.liveness.HealthMeter;
+import com.wakefield.wex.transport.metrics.MetricSink;
+import com.wakefield.wex.transport.node.ClientDrain;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -78,6 +80,12 @@ final class BinaryFeedServer implements Acceptor {
     /** Each check visits one in this many clients. */
     private static final int HEARTBEAT_CHECK_STRIDE = 3;
 
+    /** Longer than a relay's own failover, and than the time after which it tells its clients to move. */
+    private static final long BRIEF_OUTAGE_NS = MILLISECONDS.toNanos(300);
+
+    /** A child relay chooses its parent by the status's {@code machineDelayUs}. */
+    private static final long CHILD_STATUS_INTERVAL_NS = MILLISECONDS.toNanos(500);
+
     private final EventLoop loop;
     private final Conflator conflator;
     private final int tradingDay;
@@ -88,7 +96,8 @@ final class BinaryFeedServer implements Acceptor {
     private final ChildLinks childLinks;
     private final Network.Listener listener;
     private final DatagramServer datagramServer;
-    private final Timer heartbeatTimer;
+    private final HealthMeter healthMeter;
+    private final Timer briefOutageTimer;
     private final FeedPongDecoder pongDecoder = new FeedPongDecoder();
     private final BookAgeProbeDecoder probeDecoder = new BookAgeProbeDecoder();
     private int firstCheckedIndex;
@@ -103,9 +112,11 @@ final class BinaryFeedServer implements Acceptor {
         this.childLinks = new ChildLinks(loop, conflator);
         this.tradingDay = cluster.tradingDay();
         this.clusterSecret = cluster.clusterSecret();
-        this.heartbeatTimer = loop.createTimer(this::sendHeartbeats);
+        this.healthMeter = new HealthMeter(loop, HEARTBEAT_CHECK_INTERVAL_NS);
+        this.briefOutageTimer = loop.createTimer(this::sendChangedStatuses);
         setAccounts(cluster.getAccounts(AccessProtocol.FEED));
         loop.addAgent(childLinks);
+        loop.createTimer(this::onTick).scheduleRepeating(HEARTBEAT_CHECK_INTERVAL_NS);
         this.listener = loop.listen(endpoint, CONNECTION_OPTIONS, this);
         this.datagramServer = new DatagramServer(loop, endpoint, conflator, frames);
     }
@@ -114,13 +125,19 @@ final class BinaryFeedServer implements Acceptor {
         datagramServer.collectMetrics(sink);
     }
 
-    /** Tells every client whether this node has all of its upstream, so that they can prefer a node that has. */
-    void setReadiness(Readiness readiness) {
-        if (!this.readiness.equals(readiness)) {
-            this.readiness = readiness;
-            clients.forEach(Client::sendStatus);
-        } else if (readiness.dependsOnSubscriptions()) {
-            clients.forEach(Client::sendStatusIfSubscriptionsChanged);
+    /**
+     * Tells every client whether this node has all of its upstream, so that they can prefer a node that has. A brief
+     * outage reaches subscribers only as stale marks, because two writes to each would delay the books after it.
+     */
+    void setReadiness(Readiness newReadiness) {
+        Readiness previous = readiness;
+        readiness = newReadiness;
+        if (previous.isReady() && !newReadiness.isReady() && !newReadiness.differsFromSibling()) {
+            briefOutageTimer.schedule(BRIEF_OUTAGE_NS);
+            clients.stream().filter(client -> client.account == null).forEach(Client::sendStatus);
+        } else if (!previous.equals(newReadiness) || newReadiness.dependsOnSubscriptions()) {
+            briefOutageTimer.cancel();
+            sendChangedStatuses();
         }
     }
 
@@ -189,13 +206,20 @@ final class BinaryFeedServer implements Acceptor {
         if (client.reservation != null) {
             clients.add(client);
             client.sendStatus();
-            if (!heartbeatTimer.isScheduled()) {
-                heartbeatTimer.schedule(HEARTBEAT_CHECK_INTERVAL_NS);
-            }
         } else {
             connection.disconnect(DisconnectReason.LIMIT_EXCEEDED, quotas.describeConnectionRefusal());
         }
         return client;
+    }
+
+    private void sendChangedStatuses() {
+        clients.forEach(Client::sendStatusIfChanged);
+    }
+
+    /** The machine's delay leaves out round trips, which differ by child. */
+    private void onTick() {
+        healthMeter.recordTick(0);
+        sendHeartbeats();
     }
 
     private void sendHeartbeats() {
@@ -205,9 +229,6 @@ final class BinaryFeedServer implements Acceptor {
             if (loop.getNowNs() >= client.heartbeatDueNs) {
                 client.sendUpdatesOrHeartbeat();
             }
-        }
-        if (!clients.isEmpty()) {
-            heartbeatTimer.schedule(HEARTBEAT_CHECK_INTERVAL_NS);
         }
     }
 
@@ -226,8 +247,10 @@ final class BinaryFeedServer implements Acceptor {
         private @Nullable DatagramSession datagrams;
         private @Nullable ChildLink childLink;
         private @Nullable DirectoryAccess directory;
+        private Readiness sentReadiness = Readiness.STARTING;
         private PartitionSet usedPartitions = PartitionSet.NONE;
         private long heartbeatDueNs;
+        private long lastStatusNs;
 
         Client(
                 Connection connection,
@@ -247,6 +270,9 @@ final class BinaryFeedServer implements Acceptor {
                 checkInputQuota(session);
             } else if (childLink != null) {
                 childLink.onFrame(connection, frame);
+                if (loop.getNowNs() - lastStatusNs >= CHILD_STATUS_INTERVAL_NS) {
+                    sendStatus();
+                }
             } else if (frame.getType() == OpenFeedDecoder.TEMPLATE_ID) {
                 session = openSession(frame);
             } else if (frame.getType() == OpenRelayLinkDecoder.TEMPLATE_ID && account == null) {
@@ -362,20 +388,22 @@ final class BinaryFeedServer implements Acceptor {
             }
         }
 
-        private void sendStatusIfSubscriptionsChanged() {
-            if (!usedPartitions.equals(readiness.getUsedPartitions(session))) {
+        private void sendStatusIfChanged() {
+            if (!readiness.equals(sentReadiness) || !usedPartitions.equals(readiness.getUsedPartitions(session))) {
                 sendStatus();
             }
         }
 
         private void sendStatus() {
+            lastStatusNs = loop.getNowNs();
+            sentReadiness = readiness;
             usedPartitions = readiness.getUsedPartitions(session);
             Readiness reportedReadiness =
                     directReadiness != null && account == null && !childRelayNames.contains(username)
                             ? directReadiness
                             : readiness;
             DirectBuffer status = reportedReadiness.encodeStatus(
-                    tradingDay, usedPartitions, conflator.getLagMs(), connection.getProtocolVersion());
+                    tradingDay, usedPartitions, conflator.getLagMs(), healthMeter, connection.getProtocolVersion());
             connection.appendFrames(status, 0, status.capacity());
             postponeHeartbeat();
         }

@@ -1,11 +1,11 @@
 package com.wakefield.wex.marketdata;
 
-import com.wakefield.wex.config.ClusterDay;
+import com.wakefield.wex.config.cluster.ClusterDay;
 import com.wakefield.wex.marketdata.itch.ItchCheckpoint;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.replication.follower.JournalCursor;
-import com.wakefield.wex.transport.ChecksummedFiles;
-import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.disk.ChecksummedFiles;
+import com.wakefield.wex.transport.disk.Disk;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package com.wakefield.wex.marketdata;
 
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.replication.follower.FollowerOptions;
 import com.wakefield.wex.transport.Endpoint;
 import java.util.ArrayList;

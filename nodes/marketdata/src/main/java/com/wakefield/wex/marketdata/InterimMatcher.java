@@ -4,16 +4,16 @@ import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.replication.SavedEntry;
-import com.wakefield.wex.replication.SnapshotStore;
 import com.wakefield.wex.replication.backup.SnapshotDownload;
 import com.wakefield.wex.replication.follower.FollowerOptions;
 import com.wakefield.wex.replication.follower.JournalCursor;
 import com.wakefield.wex.replication.follower.JournalFollower;
 import com.wakefield.wex.replication.log.JournalIndex;
-import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.replication.storage.SnapshotStore;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.RebuildRequiredException;
 import com.wakefield.wex.transport.Worker;
+import com.wakefield.wex.transport.disk.Disk;
+import com.wakefield.wex.transport.node.RebuildRequiredException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -77,8 +77,8 @@ final class InterimMatcher implements JournalFollower.Listener, AutoCloseable {
         return follower != null && follower.isCurrent();
     }
 
-    SavedEntry getSeenEntry() {
-        return follower == null ? SavedEntry.NONE : follower.getSeenEntry();
+    SavedEntry getObservedEntry() {
+        return follower == null ? SavedEntry.NONE : follower.getObservedEntry();
     }
 
     void setPaused(boolean paused) {

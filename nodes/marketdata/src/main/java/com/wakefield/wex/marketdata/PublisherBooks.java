@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.BookSide;
 import com.wakefield.wex.client.feed.TradingStatus;
-import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.config.market.Listing;
 import com.wakefield.wex.marketdata.conflation.BookRecords;
 import com.wakefield.wex.marketdata.conflation.BookSource;
 import com.wakefield.wex.marketdata.conflation.BookTopics;

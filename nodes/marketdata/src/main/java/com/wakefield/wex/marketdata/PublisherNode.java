@@ -4,14 +4,15 @@ import com.wakefield.wex.admin.DeliveryOperations;
 import com.wakefield.wex.admin.DeliveryOperations.Backlog;
 import com.wakefield.wex.admin.DeliveryOperations.Backlogs;
 import com.wakefield.wex.admin.ManagedNode;
+import com.wakefield.wex.admin.ObservedEntry;
 import com.wakefield.wex.admin.OperationRegistry;
-import com.wakefield.wex.admin.SeenEntry;
 import com.wakefield.wex.client.feed.PartitionSet;
-import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.Listing;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.accounts.AccessProtocol;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.Service;
+import com.wakefield.wex.config.market.Listing;
+import com.wakefield.wex.marketdata.conflation.Readiness;
 import com.wakefield.wex.marketdata.itch.ItchFeed;
 import com.wakefield.wex.marketdata.itch.UnfinishedSession;
 import com.wakefield.wex.matching.MatchingEngine;
@@ -21,13 +22,13 @@ import com.wakefield.wex.replication.SavedEntry;
 import com.wakefield.wex.replication.follower.FollowerOptions;
 import com.wakefield.wex.replication.follower.JournalCursor;
 import com.wakefield.wex.replication.follower.JournalFollower;
-import com.wakefield.wex.transport.BackgroundFailures;
-import com.wakefield.wex.transport.ClientDrain;
-import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.MetricSink;
-import com.wakefield.wex.transport.RestartRequiredException;
-import com.wakefield.wex.transport.StageLatencies.Stage;
+import com.wakefield.wex.transport.disk.Disk;
+import com.wakefield.wex.transport.metrics.MetricSink;
+import com.wakefield.wex.transport.metrics.StageLatencies.Stage;
+import com.wakefield.wex.transport.node.BackgroundFailures;
+import com.wakefield.wex.transport.node.ClientDrain;
+import com.wakefield.wex.transport.node.RestartRequiredException;
 import java.io.DataInput;
 import java.io.IOException;
 import java.util.List;
@@ -168,14 +169,14 @@ public final class PublisherNode implements ManagedNode {
 
     @Override
     public void registerOperations(OperationRegistry registry) {
-        registry.register(SeenEntry.QUERY, (operator, query) -> {
+        registry.register(ObservedEntry.QUERY, (operator, query) -> {
             SavedEntry entry = interim != null
-                            && interim.getSeenEntry()
+                            && interim.getObservedEntry()
                                     .end()
                                     .isAfter(follower.getLastKnownEntry().end())
-                    ? interim.getSeenEntry()
+                    ? interim.getObservedEntry()
                     : follower.getLastKnownEntry();
-            return new SeenEntry(entry.end().lastEpoch(), entry.end().position(), entry.historyIds());
+            return new ObservedEntry(entry.end().lastEpoch(), entry.end().position(), entry.historyIds());
         });
         registry.register(DeliveryOperations.POLL_ITCH_READERS, (operator, request) -> itchFeed.listReaders());
         registry.register(
@@ -327,7 +328,7 @@ public final class PublisherNode implements ManagedNode {
             if (Recoveries.getRecoveryNumber(epoch) <= recoveryNumber) {
                 return;
             }
-            if (follower.getSeenEntry().end().position() > 0 || publishedEngine != engine) {
+            if (follower.getObservedEntry().end().position() > 0 || publishedEngine != engine) {
                 checkpointer.deleteCheckpoint();
                 throw new RestartRequiredException(
                         "an operator has recovered the partition, so this publisher must rebuild its books");

@@ -6,14 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.BookCodec;
 import com.wakefield.wex.client.feed.TradingStatus;
-import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.MarketRules;
-import com.wakefield.wex.protocol.PartitionRules;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.auction.AuctionInputs;
 import com.wakefield.wex.protocol.auction.AuctionType;
 import com.wakefield.wex.protocol.auction.HaltReason;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.control.ControlInputs;
+import com.wakefield.wex.protocol.control.PartitionRules;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 

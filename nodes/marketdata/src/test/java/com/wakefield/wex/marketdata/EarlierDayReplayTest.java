@@ -2,11 +2,11 @@ package com.wakefield.wex.marketdata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.config.ClusterDay;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.cluster.ClusterDay;
+import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.marketdata.itch.UnfinishedSession;
-import com.wakefield.wex.protocol.ControlInputs;
-import com.wakefield.wex.protocol.ReservedCommandIds;
+import com.wakefield.wex.protocol.control.ControlInputs;
+import com.wakefield.wex.protocol.control.ReservedCommandIds;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;

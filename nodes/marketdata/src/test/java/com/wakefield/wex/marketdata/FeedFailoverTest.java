@@ -3,7 +3,7 @@ package com.wakefield.wex.marketdata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.client.feed.FeedTransport;
-import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Endpoint;
@@ -102,6 +102,33 @@ class FeedFailoverTest {
 
         waitUntilAllAreCurrent();
         assertThat(subscribers.get(0).staleCount).isEqualTo(expectedStaleCount);
+    }
+
+    @Test
+    void shouldSendStaleMarksButNoStatusWhileARelayReplacesItsParent() {
+        startFeed(1);
+        VerifyingSubscriber subscriber = feed.subscribeToAll(0, 10, 0);
+
+        feed.getProcess("relay-1-0").crash();
+        for (int elapsedMs = 0; elapsedMs < 1_000; elapsedMs++) {
+            feed.tradeFor(1);
+            assertThat(subscriber.client.isReady()).isTrue();
+        }
+
+        assertThat(subscriber.markedCount).isPositive();
+        feed.waitUntil(subscriber::isCurrent);
+    }
+
+    @Test
+    void shouldTellSubscribersOfAnOutageThatLasts() {
+        startFeed(1);
+
+        Stream.of("relay-1-0", "relay-1-1").map(feed::getProcess).forEach(SimulatedProcess::crash);
+        feed.tradeFor(310);
+        assertThat(subscribers).noneMatch(subscriber -> subscriber.client.isReady());
+
+        feed.startNode("relay-1-0");
+        feed.waitUntil(() -> subscribers.stream().allMatch(subscriber -> subscriber.client.isReady()));
     }
 
     @Test

@@ -3,11 +3,11 @@ package com.wakefield.wex.marketdata;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.control.ControlInputs;
 import com.wakefield.wex.testsupport.SimulatedProcess;
-import com.wakefield.wex.transport.DiskFile;
-import com.wakefield.wex.transport.RebuildRequiredException;
+import com.wakefield.wex.transport.disk.DiskFile;
+import com.wakefield.wex.transport.node.RebuildRequiredException;
 import java.nio.ByteBuffer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

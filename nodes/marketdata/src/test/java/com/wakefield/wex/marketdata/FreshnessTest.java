@@ -6,7 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.FeedTransport;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.cluster.Service;
+import com.wakefield.wex.marketdata.websocket.SimulatedBrowser;
 import com.wakefield.wex.transport.Endpoint;
 import java.util.HashSet;
 import java.util.List;

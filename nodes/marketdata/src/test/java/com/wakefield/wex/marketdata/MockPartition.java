@@ -8,17 +8,15 @@ import com.wakefield.wex.checker.reference.ReferenceBook;
 import com.wakefield.wex.checker.reference.ReferenceExchange;
 import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.TradingStatus;
-import com.wakefield.wex.config.ClusterSettings;
-import com.wakefield.wex.config.Listing;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.Service;
-import com.wakefield.wex.protocol.ControlInputs;
+import com.wakefield.wex.config.cluster.ClusterSettings;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.Service;
+import com.wakefield.wex.config.market.Listing;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.Symbols;
-import com.wakefield.wex.protocol.UtcOffsets;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.LinkProbeDecoder;
@@ -35,6 +33,8 @@ import com.wakefield.wex.protocol.codec.StartDayInputEncoder;
 import com.wakefield.wex.protocol.codec.SubscribeJournalDecoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputEncoder;
 import com.wakefield.wex.protocol.codec.WatchSavedPositionDecoder;
+import com.wakefield.wex.protocol.control.ControlInputs;
+import com.wakefield.wex.protocol.control.UtcOffsets;
 import com.wakefield.wex.transport.Acceptor;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
@@ -59,9 +59,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** Three mock replicas that serve one in-memory journal, and the reference books of that journal. */
-final class MockPartition {
-    static final int TRADING_DAY = 20270108;
-    static final int ENTRIES_PER_MS = 20;
+public final class MockPartition {
+    public static final int TRADING_DAY = 20270108;
+    public static final int ENTRIES_PER_MS = 20;
 
     private static final int SESSION = 1;
 
@@ -78,7 +78,7 @@ final class MockPartition {
     private record BookKey(long symbol, long sequence, int depth) {}
 
     /** Starts a day whose market is open. */
-    MockPartition(List<Listing> listings) {
+    public MockPartition(List<Listing> listings) {
         this(listings, ProtocolVersion.CURRENT);
         appendEntry(ControlInputs.encodeMarketHours(true), ProtocolVersion.CURRENT);
     }
@@ -108,7 +108,7 @@ final class MockPartition {
     }
 
     /** Serves each frame of {@code inputs} as an entry of {@code version}. */
-    MockPartition(DirectBuffer inputs, int version) {
+    public MockPartition(DirectBuffer inputs, int version) {
         symbols = List.of();
         Frame input = new Frame();
         for (int offset = 0; offset < inputs.capacity(); offset += input.getLength()) {
@@ -117,7 +117,7 @@ final class MockPartition {
         }
     }
 
-    void enterOrder(long symbol, Side side, int quantity, int price) {
+    public void enterOrder(long symbol, Side side, int quantity, int price) {
         appendOrder(
                 symbol,
                 request -> request.action(Action.ENTER)
@@ -130,13 +130,13 @@ final class MockPartition {
     /**
      * Appends one of {@link ControlInputs}, and records the books of the original symbols and of {@code newSymbols}.
      */
-    void appendControlInput(DirectBuffer input, Long... newSymbols) {
+    public void appendControlInput(DirectBuffer input, Long... newSymbols) {
         appendEntry(input, ProtocolVersion.CURRENT);
         Stream.concat(symbols.stream(), Stream.of(newSymbols)).forEach(this::recordTrueBook);
     }
 
     /** Appends an enter, a replace, a cancel or a partial cancel. Some of them sweep several levels. */
-    void appendRandomOrder() {
+    public void appendRandomOrder() {
         int quantity = 100 * random.nextInt(1, 10);
         int priceOffset = 100 * random.nextInt(-3, 15);
         if (orderSymbols.isEmpty() || random.nextBoolean()) {
@@ -172,7 +172,7 @@ final class MockPartition {
         return trueBooks.get(new BookKey(symbol, sequence, depth));
     }
 
-    long getSequence(long symbol) {
+    public long getSequence(long symbol) {
         return reference.findBook(symbol).getSymbolSequence();
     }
 
@@ -186,7 +186,7 @@ final class MockPartition {
         return entries.getOrDefault(position, new UnsafeBuffer(new byte[0]));
     }
 
-    long getEndPosition() {
+    public long getEndPosition() {
         return endPosition;
     }
 
@@ -257,7 +257,7 @@ final class MockPartition {
     }
 
     /** Serves the journal to publishers at up to {@link #ENTRIES_PER_MS}. */
-    final class MockReplica implements Acceptor, ConnectionHandler {
+    public final class MockReplica implements Acceptor, ConnectionHandler {
         private final Set<Connection> connections = new LinkedHashSet<>();
         private final Map<Connection, Long> positions = new LinkedHashMap<>();
         private ReplicaRole role;
@@ -266,7 +266,7 @@ final class MockPartition {
         private long highestSeenEpoch;
         private long maxSavedPosition = Long.MAX_VALUE;
 
-        MockReplica(EventLoop loop, NodeConfig node, ReplicaRole role) {
+        public MockReplica(EventLoop loop, NodeConfig node, ReplicaRole role) {
             this.role = role;
             loop.listen(node.getEndpoint(Service.LINK), ConnectionOptions.INTERNAL, this);
             loop.createTimer(() -> positions.replaceAll(this::sendEntries)).scheduleRepeating(MILLISECONDS.toNanos(1));
@@ -294,7 +294,7 @@ final class MockPartition {
             maxSavedPosition = endPosition;
         }
 
-        void setEpoch(long epoch) {
+        public void setEpoch(long epoch) {
             this.epoch = epoch;
             connections.forEach(this::onOpen);
         }

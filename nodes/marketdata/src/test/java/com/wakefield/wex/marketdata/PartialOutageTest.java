@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.client.feed.FeedConnector;
 import com.wakefield.wex.client.feed.FeedTransport;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.marketdata.link.ParentLink;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Side;

@@ -2,7 +2,8 @@ package com.wakefield.wex.marketdata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.cluster.Service;
+import com.wakefield.wex.marketdata.websocket.SimulatedBrowser;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.history.History;
 import com.wakefield.wex.testsupport.SimulatedDisk;

@@ -5,14 +5,14 @@ import com.wakefield.wex.client.feed.Conflation;
 import com.wakefield.wex.client.feed.FeedOptions;
 import com.wakefield.wex.client.feed.FeedTransport;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.node.Node;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,30 +20,30 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /** Real publishers and relays behind a {@link MockPartition}, on a simulated network. */
-final class SimulatedFeed implements AutoCloseable {
-    final Simulation simulation;
-    final ClusterConfig cluster;
+public final class SimulatedFeed implements AutoCloseable {
+    public final Simulation simulation;
+    public final ClusterConfig cluster;
 
     /** A test may replace it while the replicas are down. */
-    MockPartition partition;
+    public MockPartition partition;
 
     /** Of the subscribers that start from now on. */
-    FeedTransport transport = FeedTransport.AUTO;
+    public FeedTransport transport = FeedTransport.AUTO;
 
     private final MockPartition secondPartition = new MockPartition(List.of(TestClusters.SECOND_PARTITION_LISTING));
     private final Map<String, SimulatedProcess> processes = new LinkedHashMap<>();
     private final Map<String, ManagedNode> nodes = new LinkedHashMap<>();
     private final Map<String, MockPartition.MockReplica> replicas = new LinkedHashMap<>();
 
-    SimulatedFeed(long seed, Integer... relaysPerTier) {
+    public SimulatedFeed(long seed, Integer... relaysPerTier) {
         this(seed, new MockPartition(TestClusters.LISTINGS), relaysPerTier);
     }
 
-    SimulatedFeed(long seed, MockPartition partition, Integer... relaysPerTier) {
+    public SimulatedFeed(long seed, MockPartition partition, Integer... relaysPerTier) {
         this(seed, partition, TestClusters.createCluster(List.of(relaysPerTier)));
     }
 
-    SimulatedFeed(long seed, MockPartition partition, ClusterConfig cluster) {
+    public SimulatedFeed(long seed, MockPartition partition, ClusterConfig cluster) {
         this.partition = partition;
         simulation = new Simulation(seed);
         this.cluster = cluster;
@@ -51,14 +51,14 @@ final class SimulatedFeed implements AutoCloseable {
         waitUntil(() -> nodes.values().stream().allMatch(Node::isReady));
     }
 
-    NodeConfig getConfig(String name) {
+    public NodeConfig getConfig(String name) {
         return cluster.nodes().stream()
                 .filter(node -> node.name().equals(name))
                 .findFirst()
                 .orElseThrow();
     }
 
-    void startNode(String name) {
+    public void startNode(String name) {
         NodeConfig config = getConfig(name);
         SimulatedProcess process = simulation.startProcess(name);
         processes.put(name, process);
@@ -76,36 +76,36 @@ final class SimulatedFeed implements AutoCloseable {
         }
     }
 
-    void removeAllAccounts() {
+    public void removeAllAccounts() {
         nodes.forEach((name, node) ->
                 getProcess(name).execute(() -> node.onConfigChange(TestClusters.removeAccounts(cluster))));
     }
 
-    SimulatedProcess getProcess(String name) {
+    public SimulatedProcess getProcess(String name) {
         return processes.get(name);
     }
 
-    SimulatedDisk getDisk(String name) {
+    public SimulatedDisk getDisk(String name) {
         return simulation.getHost(name).getDisk("data");
     }
 
-    Node getNode(String name) {
+    public Node getNode(String name) {
         return nodes.get(name);
     }
 
-    MockPartition.MockReplica getReplica(int index) {
+    public MockPartition.MockReplica getReplica(int index) {
         return replicas.get("replica-0-" + index);
     }
 
     /** Starts a subscriber of all symbols, and waits for its books. */
-    VerifyingSubscriber subscribeToAll(int subscriberIndex, int depth, int intervalMs) {
+    public VerifyingSubscriber subscribeToAll(int subscriberIndex, int depth, int intervalMs) {
         VerifyingSubscriber subscriber = startSubscriber(subscriberIndex, depth, intervalMs);
         subscriber.subscribe(Symbols.ALL);
         waitUntil(subscriber::isCurrent);
         return subscriber;
     }
 
-    VerifyingSubscriber startSubscriber(int subscriberIndex, int depth, int intervalMs) {
+    public VerifyingSubscriber startSubscriber(int subscriberIndex, int depth, int intervalMs) {
         return new VerifyingSubscriber(
                 this,
                 new FeedOptions(
@@ -117,19 +117,19 @@ final class SimulatedFeed implements AutoCloseable {
     }
 
     /** Runs with one random order per millisecond. */
-    void tradeFor(int durationMs) {
+    public void tradeFor(int durationMs) {
         for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
             partition.appendRandomOrder();
             runFor(1);
         }
     }
 
-    void runFor(int durationMs) {
+    public void runFor(int durationMs) {
         simulation.runFor(Duration.ofMillis(durationMs));
     }
 
     /** Runs until {@code condition} holds, and fails if that takes more than one simulated second. */
-    void waitUntil(BooleanSupplier condition) {
+    public void waitUntil(BooleanSupplier condition) {
         simulation.runUntil(condition, Duration.ofSeconds(1));
     }
 

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.FeedTransport;
-import com.wakefield.wex.config.Listing;
-import com.wakefield.wex.config.Listings;
+import com.wakefield.wex.config.market.Listing;
+import com.wakefield.wex.config.market.Listings;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.testsupport.SimulatedLink;
 import java.util.HashMap;

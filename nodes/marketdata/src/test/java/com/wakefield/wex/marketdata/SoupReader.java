@@ -3,7 +3,7 @@ package com.wakefield.wex.marketdata;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.ByteConnection;
 import com.wakefield.wex.transport.Endpoint;
@@ -12,14 +12,14 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Sends one packet to a publisher, and collects the packets that it receives, with one character per byte. */
-final class SoupReader implements ByteConnection.Handler {
+public final class SoupReader implements ByteConnection.Handler {
     private static final int HEADER_LENGTH = 11;
 
-    final SimulatedProcess process;
-    final List<String> packets = new ArrayList<>();
-    final ByteConnection connection;
+    public final SimulatedProcess process;
+    public final List<String> packets = new ArrayList<>();
+    public final ByteConnection connection;
 
-    SoupReader(SimulatedFeed feed, String publisher, Service service, String packet) {
+    public SoupReader(SimulatedFeed feed, String publisher, Service service, String packet) {
         process = feed.simulation.startProcess("reader");
         Endpoint endpoint = feed.getConfig(publisher).getEndpoint(service);
         connection = new ByteConnection(
@@ -27,30 +27,30 @@ final class SoupReader implements ByteConnection.Handler {
         sendPacket(packet);
     }
 
-    static SoupReader logIn(SimulatedFeed feed, String publisher, Service service, long sequence) {
+    public static SoupReader logIn(SimulatedFeed feed, String publisher, Service service, long sequence) {
         return new SoupReader(feed, publisher, service, "Litch-1Password  %10s%20d".formatted("", sequence));
     }
 
-    void sendPacket(String packet) {
+    public void sendPacket(String packet) {
         connection.appendBytes(ISO_8859_1.encode("\0" + (char) packet.length() + packet));
         process.execute(connection::flush);
     }
 
-    List<String> getMessages() {
+    public List<String> getMessages() {
         return packets.stream()
                 .filter(packet -> packet.startsWith("S"))
                 .map(packet -> packet.substring(1))
                 .toList();
     }
 
-    List<String> getMessagesWithoutHeaders() {
+    public List<String> getMessagesWithoutHeaders() {
         return getMessages().stream()
                 .map(message -> message.charAt(0) + ":" + message.substring(HEADER_LENGTH))
                 .toList();
     }
 
     /** Returns the sequence number that ends a snapshot. */
-    int getSnapshotEnd() {
+    public int getSnapshotEnd() {
         String lastMessage = getMessages().get(getMessages().size() - 1);
         assertThat(lastMessage).startsWith("G");
         return Integer.parseInt(lastMessage.substring(1).strip());

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.client.feed.FeedTransport;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.testsupport.RecordedMetrics;
 import com.wakefield.wex.testsupport.SimulatedLink;
 import com.wakefield.wex.testsupport.SimulatedProcess;
@@ -85,10 +85,14 @@ class StaleMarkTest {
     void shouldNotReturnToALaggingParent() {
         returnToLaggingParent();
 
-        assertThat(RecordedMetrics.collectFrom(feed.getNode("relay-2-0")))
-                .as("the parents of relay-2-0")
-                .containsKey("feed_parent_ready parent "
-                        + feed.getConfig("relay-1-1").getEndpoint(Service.FEED));
+        // A child that had returned would leave again after 2 s, so one sample could miss it.
+        for (int elapsedMs = 0; elapsedMs <= 4_000; elapsedMs += 100) {
+            assertThat(RecordedMetrics.collectFrom(feed.getNode("relay-2-0")))
+                    .as("the parents of relay-2-0 after %d ms", elapsedMs)
+                    .containsKey("feed_parent_ready parent "
+                            + feed.getConfig("relay-1-1").getEndpoint(Service.FEED));
+            feed.tradeFor(100);
+        }
     }
 
     /** Returns a subscriber of relay-2-0, 1.5 s after that has been due to return to a parent that is 4 s behind. */

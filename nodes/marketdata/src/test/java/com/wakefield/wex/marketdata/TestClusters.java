@@ -1,15 +1,15 @@
 package com.wakefield.wex.marketdata;
 
-import com.wakefield.wex.config.AccessProtocol;
-import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.ClusterSettings;
-import com.wakefield.wex.config.Listing;
-import com.wakefield.wex.config.Listings;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeCounts;
-import com.wakefield.wex.config.NodePlanner;
-import com.wakefield.wex.config.SettingsTable;
+import com.wakefield.wex.config.accounts.AccessProtocol;
+import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.config.cluster.ClusterSettings;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeCounts;
+import com.wakefield.wex.config.cluster.NodePlanner;
+import com.wakefield.wex.config.cluster.SettingsTable;
+import com.wakefield.wex.config.market.Listing;
+import com.wakefield.wex.config.market.Listings;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.transport.Credentials;
 import java.util.ArrayList;
@@ -17,26 +17,26 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Configurations of one partition with two publishers and ten symbols. */
-final class TestClusters {
+public final class TestClusters {
     static final String SECRET = "cluster-secret";
-    static final Credentials FEED_CREDENTIALS = new Credentials("feed-1", "feed-password");
-    static final Credentials ITCH_CREDENTIALS = new Credentials("itch-1", "Password");
-    static final List<Listing> LISTINGS = Listings.assignPartitions(Listings.generate(10), 1);
-    static final List<Long> SYMBOLS =
+    public static final Credentials FEED_CREDENTIALS = new Credentials("feed-1", "feed-password");
+    public static final Credentials ITCH_CREDENTIALS = new Credentials("itch-1", "Password");
+    public static final List<Listing> LISTINGS = Listings.assignPartitions(Listings.generate(10), 1);
+    public static final List<Long> SYMBOLS =
             LISTINGS.stream().map(listing -> Symbols.encode(listing.symbol())).toList();
     static final Listing SECOND_PARTITION_LISTING = new Listing("OTHER", 100_000, 1, 1);
-    static final long ACME = Symbols.encode("ACME");
+    public static final long ACME = Symbols.encode("ACME");
     static final int CHECKPOINT_INTERVAL_BYTES = 50_000;
 
     private TestClusters() {}
 
-    static ClusterConfig removeAccounts(ClusterConfig cluster) {
+    public static ClusterConfig removeAccounts(ClusterConfig cluster) {
         return new ClusterConfig(
                 cluster.tradingDay(), cluster.settings(), cluster.nodes(), LISTINGS, List.of(), SECRET);
     }
 
     /** Returns a cluster in which each node has a host of its own name. */
-    static ClusterConfig createCluster(List<Integer> relaysPerTier) {
+    public static ClusterConfig createCluster(List<Integer> relaysPerTier) {
         return createCluster(relaysPerTier, 1);
     }
 

@@ -17,40 +17,40 @@ import java.util.List;
 import java.util.Map;
 
 /** A subscriber that fails the test if it is shown a book that never existed, or an older book than it had. */
-final class VerifyingSubscriber implements FeedListener {
-    final SimulatedProcess process;
-    final FeedClient client;
-    final List<String> errors = new ArrayList<>();
-    final List<String> refusals = new ArrayList<>();
-    final List<Integer> intervalsMs = new ArrayList<>();
-    int updateCount;
-    int staleCount;
-    int markedCount;
-    long lastChangedSinceNs;
+public final class VerifyingSubscriber implements FeedListener {
+    public final SimulatedProcess process;
+    public final FeedClient client;
+    public final List<String> errors = new ArrayList<>();
+    public final List<String> refusals = new ArrayList<>();
+    public final List<Integer> intervalsMs = new ArrayList<>();
+    public int updateCount;
+    public int staleCount;
+    public int markedCount;
+    public long lastChangedSinceNs;
 
     private final MockPartition partition;
 
     private final int depth;
     private final Map<Long, Long> sequences = new HashMap<>();
 
-    VerifyingSubscriber(SimulatedFeed feed, FeedOptions options) {
+    public VerifyingSubscriber(SimulatedFeed feed, FeedOptions options) {
         partition = feed.partition;
         depth = options.conflation().depth();
         process = feed.simulation.startProcess("subscriber");
         client = new FeedClient(process.getLoop(), options, this);
     }
 
-    void subscribe(long symbol) {
+    public void subscribe(long symbol) {
         (symbol == Symbols.ALL ? TestClusters.SYMBOLS : List.of(symbol))
                 .forEach(each -> sequences.putIfAbsent(each, 0L));
         process.execute(() -> client.subscribe(symbol));
     }
 
-    void setReadEnabled(boolean enabled) {
+    public void setReadEnabled(boolean enabled) {
         process.execute(() -> client.setReadEnabled(enabled));
     }
 
-    boolean isCurrent() {
+    public boolean isCurrent() {
         return sequences.keySet().stream()
                 .map(client::findBook)
                 .allMatch(book -> book != null

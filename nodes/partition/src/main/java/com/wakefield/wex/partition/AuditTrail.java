@@ -1,9 +1,9 @@
 package com.wakefield.wex.partition;
 
 import com.wakefield.wex.partition.MarketOperations.AuditRecord;
-import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.AuditInputDecoder;
+import com.wakefield.wex.protocol.control.ControlInputs;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

@@ -11,8 +11,8 @@ import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.admin.OperationRegistry;
 import com.wakefield.wex.admin.inquiry.OrderQuery;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.MarketCommand;
-import com.wakefield.wex.config.StartOfDayFile;
+import com.wakefield.wex.config.market.MarketCommand;
+import com.wakefield.wex.config.market.StartOfDayFile;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.matching.OrderBook;
 import com.wakefield.wex.partition.MarketOperations.AuditRecords;
@@ -21,19 +21,22 @@ import com.wakefield.wex.partition.MarketOperations.Outcome;
 import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
 import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
 import com.wakefield.wex.partition.admin.OrderFinder;
+import com.wakefield.wex.partition.admin.OrderIdIndex;
+import com.wakefield.wex.partition.admin.OrderIdIndexer;
 import com.wakefield.wex.partition.admin.ReportSearch;
 import com.wakefield.wex.partition.trades.TradeService;
-import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.Recoveries;
-import com.wakefield.wex.protocol.ReservedCommandIds;
 import com.wakefield.wex.protocol.Symbols;
-import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.protocol.control.ControlInputs;
+import com.wakefield.wex.protocol.control.ReservedCommandIds;
+import com.wakefield.wex.replication.consensus.Replica;
 import com.wakefield.wex.replication.search.OutputSearcher;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.Timer;
 import com.wakefield.wex.transport.Worker;
+import com.wakefield.wex.transport.disk.Disk;
+import com.wakefield.wex.transport.metrics.MetricSink;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,6 +77,7 @@ final class CommandService {
     private final List<MarketCommand> startOfDayCommands;
     private final OrderFinder orderFinder;
     private final OutputSearcher outputSearcher;
+    private final OrderIdIndexer orderIdIndexer;
     private final Worker worker;
     private final Timer stepTimer;
     private final Timer comparisonTimer;
@@ -91,7 +95,12 @@ final class CommandService {
             CompletableFuture<Outcome> reply) {}
 
     CommandService(
-            EventLoop loop, Replica<PartitionState> replica, Sequencer sequencer, ClusterConfig config, int partition) {
+            EventLoop loop,
+            Disk disk,
+            Replica<PartitionState> replica,
+            Sequencer sequencer,
+            ClusterConfig config,
+            int partition) {
         this.replica = replica;
         this.sequencer = sequencer;
         this.tradingDay = config.tradingDay();
@@ -99,6 +108,11 @@ final class CommandService {
         this.startOfDayCommands = config.startOfDayCommands();
         this.orderFinder = new OrderFinder(loop, () -> getPrimaryState().getEngine());
         this.outputSearcher = new OutputSearcher(loop, replica.getOutputLog());
+        this.orderIdIndexer = new OrderIdIndexer(
+                loop,
+                replica.getOutputLog(),
+                replica::getEndPosition,
+                OrderIdIndex.createEmpty(loop.getIoScheduler().createPacedDisk(disk)));
         this.worker = loop.createWorker("reference-data");
         this.stepTimer = loop.createTimer(this::continuePendingCommand);
         this.comparisonTimer = loop.createTimer(this::reportDifferences);
@@ -126,7 +140,8 @@ final class CommandService {
         orderFinder.registerOperations(registry);
         registry.registerAsync(OrderQuery.SEARCH, (operator, query) -> {
             query.requireValid(tradingDay);
-            return outputSearcher.submit(new ReportSearch(getPrimaryState(), query)::readPage);
+            return outputSearcher.submit(
+                    new ReportSearch(getPrimaryState(), orderIdIndexer.getIndex(), query)::readPage);
         });
         new TradeService(
                         replica,

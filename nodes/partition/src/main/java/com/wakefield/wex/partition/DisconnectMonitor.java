@@ -4,11 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.Booleans;
-import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginPresenceDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
-import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.protocol.control.ControlInputs;
+import com.wakefield.wex.replication.consensus.Replica;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.EventLoop;

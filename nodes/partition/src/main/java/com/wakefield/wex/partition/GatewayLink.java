@@ -23,7 +23,7 @@ import com.wakefield.wex.protocol.codec.StartLiveReportsDecoder;
 import com.wakefield.wex.protocol.codec.StopLiveReportsDecoder;
 import com.wakefield.wex.protocol.codec.SubscribeReportsDecoder;
 import com.wakefield.wex.protocol.codec.UnsubscribeReportsDecoder;
-import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.replication.consensus.Replica;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;

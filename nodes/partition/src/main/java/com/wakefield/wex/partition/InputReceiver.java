@@ -3,7 +3,6 @@ package com.wakefield.wex.partition;
 import com.wakefield.wex.partition.admission.BacklogMonitor;
 import com.wakefield.wex.partition.admission.HeldOrders;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
-import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.ProtocolException;
@@ -14,12 +13,13 @@ import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.SeenReportDecoder;
+import com.wakefield.wex.protocol.control.ControlInputs;
 import com.wakefield.wex.protocol.history.HistoryIds;
-import com.wakefield.wex.replication.Replica;
 import com.wakefield.wex.replication.SavedEntry;
+import com.wakefield.wex.replication.consensus.Replica;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.RoundTripEstimator;
+import com.wakefield.wex.transport.timing.RoundTripEstimator;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers the inputs that arrive on one gateway connection, checks their format, and passes them to the sequencer. */
@@ -67,7 +67,7 @@ final class InputReceiver {
         epoch = openLink.epoch();
         recentWaitNs = 0;
         nextLinkSequence = openLink.nextLinkSequence();
-        replica.verifySeenEntry(new SavedEntry(
+        replica.verifyObservedEntry(new SavedEntry(
                 openLink.seenEpoch(), openLink.seenPosition(), HistoryIds.decodePayload(frame, openLink)));
         progress = replica.canAppend(epoch) ? sequencer.getProgress(openLink.linkId()) : null;
     }
@@ -92,9 +92,9 @@ final class InputReceiver {
         }
     }
 
-    /** Returns the standing wait of the last order in this link's socket. */
+    /** Returns the standing wait of the last order in this link's socket, or 0 if no further order can renew it. */
     long getStandingWaitNs() {
-        return BacklogMonitor.computeStandingWaitNs(recentWaitNs, socketBusyNs);
+        return replica.canAppend(epoch) ? BacklogMonitor.computeStandingWaitNs(recentWaitNs, socketBusyNs) : 0;
     }
 
     /** {@code time} has waited in the socket since {@code socketArrivalNs} at most. */

@@ -1,7 +1,7 @@
 package com.wakefield.wex.partition;
 
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.partition.admin.OpenOrderScanner;
 import com.wakefield.wex.partition.admission.BacklogMonitor;
 import com.wakefield.wex.protocol.Frame;
@@ -13,12 +13,12 @@ import com.wakefield.wex.protocol.codec.LoginPresenceDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.ScanOpenOrdersDecoder;
-import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.replication.consensus.Replica;
 import com.wakefield.wex.transport.Acceptor;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.LinkProber;
+import com.wakefield.wex.transport.liveness.LinkProber;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

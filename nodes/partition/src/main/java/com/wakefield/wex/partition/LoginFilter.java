@@ -6,7 +6,7 @@ import com.wakefield.wex.protocol.LoginFlags;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.SessionInUseEncoder;
-import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.replication.consensus.Replica;
 import com.wakefield.wex.transport.Connection;
 
 /** Makes a primary journal without effect a login that must not take the session from another client. */

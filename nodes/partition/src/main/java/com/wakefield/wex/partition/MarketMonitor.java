@@ -1,15 +1,15 @@
 package com.wakefield.wex.partition;
 
-import com.wakefield.wex.config.EnumNames;
+import com.wakefield.wex.config.text.EnumNames;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.matching.OrderBook;
 import com.wakefield.wex.partition.MarketOperations.AuditRecord;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
-import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.replication.consensus.Replica;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.EventRecorder.Kind;
-import com.wakefield.wex.transport.MetricSink;
+import com.wakefield.wex.transport.metrics.EventRecorder.Kind;
+import com.wakefield.wex.transport.metrics.MetricSink;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -3,13 +3,13 @@ package com.wakefield.wex.partition;
 import com.wakefield.wex.admin.Empty;
 import com.wakefield.wex.admin.Operation;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.MarketCommand;
-import com.wakefield.wex.config.MemberRules;
+import com.wakefield.wex.config.accounts.MemberRules;
+import com.wakefield.wex.config.market.MarketCommand;
 import com.wakefield.wex.protocol.MarketStatus;
-import com.wakefield.wex.protocol.OperatorCancel;
-import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.auction.HaltReason;
+import com.wakefield.wex.protocol.control.OperatorCancel;
+import com.wakefield.wex.protocol.control.SessionRules;
 import com.wakefield.wex.protocol.trade.TradeBreak;
 import java.util.List;
 

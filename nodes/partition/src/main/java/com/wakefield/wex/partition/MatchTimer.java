@@ -3,8 +3,8 @@ package com.wakefield.wex.partition;
 import com.wakefield.wex.protocol.ReportBatch;
 import com.wakefield.wex.transport.Clock;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.StageLatencies;
-import com.wakefield.wex.transport.StageLatencies.Stage;
+import com.wakefield.wex.transport.metrics.StageLatencies;
+import com.wakefield.wex.transport.metrics.StageLatencies.Stage;
 
 /** Times each applied entry, and the single inputs of every 64th: reading the clock costs a tenth of a match. */
 final class MatchTimer {

@@ -5,7 +5,12 @@ import static java.util.Objects.requireNonNull;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.partition.history.StreamHistories;
 import com.wakefield.wex.partition.pipeline.MatcherPipeline;
+import com.wakefield.wex.partition.reports.ClockSteps;
+import com.wakefield.wex.partition.reports.OpenBlocks;
+import com.wakefield.wex.partition.reports.ReportBlock;
+import com.wakefield.wex.partition.reports.SessionReports;
 import com.wakefield.wex.partition.reports.SessionStatusView;
+import com.wakefield.wex.partition.reports.SessionTable;
 import com.wakefield.wex.partition.trades.TradeLog;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
@@ -18,8 +23,8 @@ import com.wakefield.wex.protocol.codec.LoginRenewalInputDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.history.StreamHistory;
 import com.wakefield.wex.replication.StateMachine;
-import com.wakefield.wex.replication.log.FormatVersions;
 import com.wakefield.wex.replication.log.OutputAppender;
+import com.wakefield.wex.replication.metadata.FormatVersions;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -238,6 +243,7 @@ public final class PartitionState implements StateMachine {
     @Override
     public void close() {
         matcher.close();
+        openBlocks.close();
     }
 
     private void onControlInput(long timestampNs, Frame input) {

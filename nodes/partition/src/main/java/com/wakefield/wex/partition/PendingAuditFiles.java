@@ -1,8 +1,8 @@
 package com.wakefield.wex.partition;
 
 import com.wakefield.wex.partition.MarketOperations.AuditRecord;
-import com.wakefield.wex.transport.ChecksummedFiles;
-import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.disk.ChecksummedFiles;
+import com.wakefield.wex.transport.disk.Disk;
 import java.util.List;
 import org.agrona.DirectBuffer;
 

@@ -4,10 +4,12 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.matching.MatchingEngine;
+import com.wakefield.wex.partition.reports.BlockRange;
+import com.wakefield.wex.partition.reports.ReportBlock;
 import com.wakefield.wex.protocol.DeltaCodec;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.ReportListener;
-import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.replication.consensus.Replica;
 import com.wakefield.wex.replication.log.OutputLog;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;

@@ -2,6 +2,7 @@ package com.wakefield.wex.partition;
 
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.matching.OrderBook;
+import com.wakefield.wex.partition.reports.ClockSteps;
 import com.wakefield.wex.partition.reports.LiveFrameCache;
 import com.wakefield.wex.partition.reports.SessionFrameEncoder;
 import com.wakefield.wex.protocol.Frame;
@@ -12,7 +13,7 @@ import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportsSkippedEncoder;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import com.wakefield.wex.protocol.history.StreamHistory;
-import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.replication.consensus.Replica;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
 import java.util.BitSet;

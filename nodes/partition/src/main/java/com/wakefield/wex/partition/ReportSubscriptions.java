@@ -1,11 +1,13 @@
 package com.wakefield.wex.partition;
 
+import com.wakefield.wex.partition.reports.ClockSteps;
 import com.wakefield.wex.partition.reports.LiveFrameCache;
 import com.wakefield.wex.partition.reports.SessionFrameEncoder;
+import com.wakefield.wex.partition.reports.SessionTable;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ReportBatch;
 import com.wakefield.wex.protocol.history.StreamHistory;
-import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.replication.consensus.Replica;
 import org.agrona.collections.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 

@@ -3,8 +3,8 @@ package com.wakefield.wex.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.partition.MarketOperations.AuditRecord;
-import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.control.ControlInputs;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;

@@ -1,27 +1,23 @@
 package com.wakefield.wex.partition;
 
-import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static com.wakefield.wex.partition.TestEntries.SYMBOL;
+import static com.wakefield.wex.partition.TestEntries.createEntry;
+import static com.wakefield.wex.partition.TestEntries.createFirstEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.wakefield.wex.matching.BookListener;
 import com.wakefield.wex.partition.pipeline.MatcherPipeline;
-import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.LogRecord;
-import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.Prices;
-import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.ReportListener;
-import com.wakefield.wex.protocol.SessionRules;
-import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
-import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
-import com.wakefield.wex.protocol.codec.StartDayInputEncoder;
+import com.wakefield.wex.protocol.control.ControlInputs;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,12 +27,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
-import org.agrona.ExpandableArrayBuffer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class MatcherPipelineTest {
-    private static final long SYMBOL = Symbols.encode("ACME");
     private static final InputHandler IGNORED_INPUTS = (timestampNs, input) -> {};
 
     @AutoClose("shutdown")
@@ -47,7 +41,7 @@ class MatcherPipelineTest {
 
     @Test
     void shouldGiveTheSameResultsOnASecondThread() {
-        List<LogRecord> entries = new ArrayList<>(List.of(createFirstEntry()));
+        List<LogRecord> entries = new ArrayList<>(List.of(createFirstEntry(1)));
         SplittableRandom random = new SplittableRandom(1);
         for (int index = 1; index <= 2_000; index++) {
             entries.add(createEntry(Stream.generate(() -> encodeOrder(Side.BUY, 1))
@@ -68,14 +62,14 @@ class MatcherPipelineTest {
     @Test
     void shouldDeclineAnEntryWithAnInputOtherThanAnOrder() {
         try (PartitionState state = new PartitionState(matcherThread)) {
-            assertThat(state.getPipeline().offerEntry(createFirstEntry())).isFalse();
+            assertThat(state.getPipeline().offerEntry(createFirstEntry(1))).isFalse();
         }
     }
 
     @Test
     void shouldBoundTheOrdersThatADrainWaitsFor() {
         try (PartitionState state = new PartitionState(task -> {})) {
-            applyEntry(state, createFirstEntry());
+            applyEntry(state, createFirstEntry(1));
             LogRecord entry = createEntry(
                     Stream.generate(() -> encodeOrder(Side.BUY, 1)).limit(150).toList());
             assertThat(state.getPipeline().offerEntry(entry)).isTrue();
@@ -92,7 +86,7 @@ class MatcherPipelineTest {
     @Test
     void shouldWithholdTheEngineUntilAStalledPipelineIsDrained() {
         try (PartitionState state = new PartitionState(task -> {})) {
-            applyEntry(state, createFirstEntry());
+            applyEntry(state, createFirstEntry(1));
             state.getPipeline().offerEntry(createEntry(List.of(encodeOrder(Side.BUY, 1))));
             assertThat(state.getPipeline().peekCompletedEntry()).isNull();
             assertThatThrownBy(state::getEngine).hasMessage("the engine is in use by 1 entries");
@@ -110,7 +104,7 @@ class MatcherPipelineTest {
         List<ReportType> delivered = new ArrayList<>();
         ReportListener listener = report -> delivered.add(report.reportType());
         try (MatcherPipeline pipeline = new MatcherPipeline(listener::onBatch, tasks::add)) {
-            pipeline.applyEntry(createFirstEntry(), IGNORED_INPUTS);
+            pipeline.applyEntry(createFirstEntry(1), IGNORED_INPUTS);
             pipeline.getEngine().setBookListener(createListenerThatFailsOnce());
             LogRecord entry = createEntry(List.of(encodeOrder(Side.BUY, 1), encodeOrder(Side.SELL, 1)));
             pipeline.offerEntry(entry);
@@ -129,7 +123,7 @@ class MatcherPipelineTest {
         List<ReportType> delivered = new ArrayList<>();
         ReportListener listener = report -> delivered.add(report.reportType());
         try (MatcherPipeline pipeline = new MatcherPipeline(listener::onBatch, tasks::add)) {
-            pipeline.applyEntry(createFirstEntry(), IGNORED_INPUTS);
+            pipeline.applyEntry(createFirstEntry(1), IGNORED_INPUTS);
             pipeline.getEngine().setBookListener(createListenerThatFailsOnce());
             LogRecord entry = createEntry(List.of(encodeOrder(Side.BUY, 1)));
             pipeline.offerEntry(entry);
@@ -150,7 +144,7 @@ class MatcherPipelineTest {
             throw failure;
         };
         try (MatcherPipeline pipeline = new MatcherPipeline(listener::onBatch, Runnable::run)) {
-            pipeline.applyEntry(createFirstEntry(), IGNORED_INPUTS);
+            pipeline.applyEntry(createFirstEntry(1), IGNORED_INPUTS);
             LogRecord entry = createEntry(List.of(encodeOrder(Side.BUY, 1)));
             pipeline.offerEntry(entry);
             pipeline.offerEntry(createEntry(List.of(encodeOrder(Side.BUY, 1))));
@@ -207,21 +201,6 @@ class MatcherPipelineTest {
         return state.getStateHash();
     }
 
-    private static LogRecord createFirstEntry() {
-        StartDayInputEncoder startDay = new StartDayInputEncoder();
-        LoginInputEncoder login = new LoginInputEncoder();
-        List<DirectBuffer> inputs = List.of(
-                Frame.allocate(startDay),
-                ControlInputs.encodeSessionRules(1, SessionRules.createUnlimited(1)),
-                Frame.allocate(login),
-                ControlInputs.encodeSymbolRules(SYMBOL, Prices.UNITS_PER_DOLLAR, 0));
-        startDay.tradingDay(2027_01_08)
-                .maxOpenOrdersPerSession(Integer.MAX_VALUE)
-                .rulesVersion(MarketRules.VERSION);
-        login.session(1).loginNumber(1);
-        return createEntry(inputs);
-    }
-
     private DirectBuffer encodeOrder(Side side, int quantity) {
         OrderInputEncoder order = new OrderInputEncoder();
         DirectBuffer frame = Frame.allocate(order);
@@ -234,17 +213,5 @@ class MatcherPipelineTest {
                 .quantity(quantity)
                 .price(Prices.UNITS_PER_DOLLAR);
         return frame;
-    }
-
-    private static LogRecord createEntry(List<DirectBuffer> inputs) {
-        ExpandableArrayBuffer buffer = new ExpandableArrayBuffer();
-        int length = LogRecord.HEADER_LENGTH;
-        for (DirectBuffer input : inputs) {
-            buffer.putBytes(length, input, 0, input.capacity());
-            length += input.capacity();
-        }
-        buffer.putInt(LogRecord.LENGTH_OFFSET, length, LITTLE_ENDIAN);
-        buffer.putByte(LogRecord.VERSION_OFFSET, (byte) ProtocolVersion.CURRENT);
-        return new LogRecord().wrap(buffer, 0);
     }
 }

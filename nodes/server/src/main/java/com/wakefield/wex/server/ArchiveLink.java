@@ -1,19 +1,19 @@
 package com.wakefield.wex.server;
 
-import static com.wakefield.wex.replication.log.ArchiveLocation.OWNER_FILE_NAME;
+import static com.wakefield.wex.replication.segment.ArchiveLocation.OWNER_FILE_NAME;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.wakefield.wex.config.ClusterDay;
-import com.wakefield.wex.config.InputException;
-import com.wakefield.wex.replication.log.ArchiveLocation;
-import com.wakefield.wex.replication.log.IdentityFile;
-import com.wakefield.wex.replication.log.LogSizes;
-import com.wakefield.wex.replication.log.SegmentArchiver;
-import com.wakefield.wex.transport.BackgroundFailures;
-import com.wakefield.wex.transport.BackgroundFailures.Job;
-import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.config.cluster.ClusterDay;
+import com.wakefield.wex.config.text.InputException;
+import com.wakefield.wex.replication.metadata.IdentityFile;
+import com.wakefield.wex.replication.segment.ArchiveLocation;
+import com.wakefield.wex.replication.segment.LogSizes;
+import com.wakefield.wex.replication.segment.SegmentArchiver;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
+import com.wakefield.wex.transport.disk.Disk;
+import com.wakefield.wex.transport.node.BackgroundFailures;
+import com.wakefield.wex.transport.node.BackgroundFailures.Job;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,7 +1,7 @@
 package com.wakefield.wex.server;
 
 import com.wakefield.wex.config.ClusterDirectory;
-import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package com.wakefield.wex.server;
 
-import com.wakefield.wex.replication.DataDirectory;
-import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.replication.storage.DataDirectory;
+import com.wakefield.wex.transport.disk.Disk;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -2,13 +2,13 @@ package com.wakefield.wex.server;
 
 import static java.util.Comparator.comparingInt;
 
-import com.wakefield.wex.config.ClusterDay;
 import com.wakefield.wex.config.ConfigVersion;
+import com.wakefield.wex.config.cluster.ClusterDay;
 import com.wakefield.wex.marketdata.EarlierDayReplay;
 import com.wakefield.wex.marketdata.itch.UnfinishedSession;
-import com.wakefield.wex.replication.log.IdentityFile;
-import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.replication.metadata.IdentityFile;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.disk.Disk;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

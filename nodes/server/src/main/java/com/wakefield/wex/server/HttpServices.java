@@ -1,8 +1,8 @@
 package com.wakefield.wex.server;
 
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.server.console.Console;
 import com.wakefield.wex.server.events.EventExchange;
 import com.wakefield.wex.server.events.EventStore;

@@ -2,7 +2,7 @@ package com.wakefield.wex.server;
 
 import com.wakefield.wex.admin.Empty;
 import com.wakefield.wex.admin.Operation;
-import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.replication.consensus.Replica;
 
 /**
  * What a replica or FIX gateway knows of its own journal.

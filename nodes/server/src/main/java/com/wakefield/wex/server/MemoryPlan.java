@@ -2,9 +2,10 @@ package com.wakefield.wex.server;
 
 import com.sun.management.OperatingSystemMXBean;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.ClusterSettings;
-import com.wakefield.wex.config.SettingsTable;
+import com.wakefield.wex.config.cluster.ClusterSettings;
+import com.wakefield.wex.config.cluster.SettingsTable;
 import com.wakefield.wex.matching.MatchingEngine;
+import com.wakefield.wex.replication.segment.LogSizes;
 import java.lang.management.ManagementFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,8 +17,8 @@ import org.slf4j.LoggerFactory;
 final class MemoryPlan {
     private static final Logger LOG = LoggerFactory.getLogger(MemoryPlan.class);
 
-    /** The heap, compiled code, log caches and socket buffers. */
-    private static final long BASE_BYTES = 550_000_000;
+    /** The heap, compiled code, log caches and socket buffers, and the output log's backlog on a slow disk. */
+    private static final long BASE_BYTES = 550_000_000L + LogSizes.DEFAULTS.outputBacklogLength();
 
     /** A snapshot is taken from a second matcher. */
     private static final long BYTES_PER_ORDER = 2 * MatchingEngine.MAX_BYTES_PER_ORDER;

@@ -3,8 +3,8 @@ package com.wakefield.wex.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.wakefield.wex.replication.log.ArchiveLocation;
-import com.wakefield.wex.replication.log.SegmentArchiver;
+import com.wakefield.wex.replication.segment.ArchiveLocation;
+import com.wakefield.wex.replication.segment.SegmentArchiver;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

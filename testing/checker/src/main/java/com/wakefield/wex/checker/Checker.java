@@ -1,6 +1,7 @@
 package com.wakefield.wex.checker;
 
 import com.wakefield.wex.checker.digest.Digest;
+import com.wakefield.wex.checker.digest.Findings;
 import com.wakefield.wex.checker.digest.HistoryDigest;
 import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.checker.history.Futures;
@@ -41,6 +42,7 @@ public final class Checker {
                 digest.histories().stream()
                         .mapToLong(history -> history.orderTiming().untimedCount())
                         .sum());
+        LateOrderVerifier.verifyOrders(digest, findings);
         DigestComparison comparison = new DigestComparison(digest, findings);
         comparison.compareReceivers();
         if (!digest.journals().isEmpty()) {

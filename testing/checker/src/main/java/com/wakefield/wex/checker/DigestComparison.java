@@ -2,6 +2,7 @@ package com.wakefield.wex.checker;
 
 import com.wakefield.wex.checker.StreamComparison.Outcome;
 import com.wakefield.wex.checker.digest.Digest;
+import com.wakefield.wex.checker.digest.Findings;
 import com.wakefield.wex.checker.digest.HistoryDigest;
 import com.wakefield.wex.checker.digest.JournalDigest;
 import com.wakefield.wex.checker.digest.Promise;

@@ -2,9 +2,11 @@ package com.wakefield.wex.checker;
 
 import com.wakefield.wex.checker.SymbolReplay.RequestTerms;
 import com.wakefield.wex.checker.digest.FeedDigest;
+import com.wakefield.wex.checker.digest.Findings;
 import com.wakefield.wex.checker.digest.HistoryDigest;
 import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.checker.digest.StreamDigest.StreamId;
+import com.wakefield.wex.checker.feed.RecordedFeed;
 import com.wakefield.wex.checker.history.Futures;
 import com.wakefield.wex.checker.history.History;
 import com.wakefield.wex.checker.history.HistoryListener;
@@ -59,7 +61,7 @@ final class EventReplay {
         int shardCount = (int) Math.min(
                 1 + reportCount / MIN_REPORTS_PER_SHARD,
                 Math.min(MAX_SHARD_COUNT, Runtime.getRuntime().availableProcessors()));
-        Map<Long, List<FeedDigest>> feeds = FeedVerifier.groupBySymbol(digests);
+        Map<Long, List<FeedDigest>> feeds = RecordedFeed.groupBySymbol(digests);
         List<SymbolReplay> replays = new ArrayList<>();
         for (EventReplay shard : Futures.mapInParallel(
                 IntStream.range(0, shardCount).boxed().toList(),
@@ -68,7 +70,7 @@ final class EventReplay {
             findings.addViolations(shard.findings.getViolations());
             replays.addAll(shard.symbols.values());
         }
-        replays.forEach(replay -> findings.addViolations(replay.getViolations()));
+        Futures.mapInParallel(replays, SymbolReplay::findViolations, executor).forEach(findings::addViolations);
         findings.addOmission(
                 "symbols with cancels by self-trade prevention, a collar or the sweep limit, or a trade break, whose matching needs the journals",
                 replays.stream().filter(SymbolReplay::needsJournal).count());

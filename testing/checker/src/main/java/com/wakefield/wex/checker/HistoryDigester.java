@@ -1,10 +1,12 @@
 package com.wakefield.wex.checker;
 
 import com.wakefield.wex.checker.ReceivedStream.Login;
+import com.wakefield.wex.checker.digest.Findings;
 import com.wakefield.wex.checker.digest.HistoryDigest;
 import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.checker.digest.StreamDigest;
 import com.wakefield.wex.checker.digest.StreamDigest.StreamId;
+import com.wakefield.wex.checker.feed.FeedDigester;
 import com.wakefield.wex.checker.history.FixDelivery;
 import com.wakefield.wex.checker.history.Hashes;
 import com.wakefield.wex.checker.history.History;

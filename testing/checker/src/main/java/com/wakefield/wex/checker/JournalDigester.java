@@ -1,11 +1,15 @@
 package com.wakefield.wex.checker;
 
 import com.wakefield.wex.checker.digest.FeedDigest;
+import com.wakefield.wex.checker.digest.Findings;
 import com.wakefield.wex.checker.digest.HistoryDigest;
 import com.wakefield.wex.checker.digest.JournalDigest;
 import com.wakefield.wex.checker.digest.JournalDigest.EntrySample;
 import com.wakefield.wex.checker.digest.StreamDigest;
 import com.wakefield.wex.checker.digest.StreamDigest.StreamId;
+import com.wakefield.wex.checker.feed.FeedVerifier;
+import com.wakefield.wex.checker.feed.PartitionOutages;
+import com.wakefield.wex.checker.feed.RecordedFeed;
 import com.wakefield.wex.checker.history.Futures;
 import com.wakefield.wex.checker.history.Hashes;
 import com.wakefield.wex.checker.reference.ReferenceExchange;
@@ -52,7 +56,8 @@ final class JournalDigester {
 
     private final Map<JournalScan, List<StreamDigest>> streamsByJournal = new LinkedHashMap<>();
     private final List<HistoryDigest> histories;
-    private final Map<Long, List<FeedDigest>> feedsBySymbol;
+    private final Executor executor;
+    private final Map<Long, RecordedFeed> feedsBySymbol;
     private final Map<StreamId, List<Long>> requestedCheckpoints = new HashMap<>();
     private final Findings findings = new Findings();
     private final Int2ObjectHashMap<Session> sessions = new Int2ObjectHashMap<>();
@@ -64,13 +69,22 @@ final class JournalDigester {
     private final ReferenceExchange exchange = new ReferenceExchange(this::onReport);
 
     /** The replay checks the feeds of {@code histories}, and adds checkpoints where their streams start and end. */
-    private JournalDigester(JournalScan finishedScan, List<JournalScan> prefixes, List<HistoryDigest> histories) {
+    private JournalDigester(
+            JournalScan finishedScan, List<JournalScan> prefixes, List<HistoryDigest> histories, Executor executor) {
         this.scan = new JournalScan(finishedScan.getJournal());
         this.outages = finishedScan.getOutages();
         this.pendingPrefixes = prefixes.stream()
                 .collect(Collectors.groupingBy(JournalScan::getLastEntry, LinkedHashMap::new, Collectors.toList()));
         this.histories = histories;
-        this.feedsBySymbol = FeedVerifier.groupBySymbol(histories);
+        this.executor = executor;
+        Map<Long, List<FeedDigest>> feedDigests = RecordedFeed.groupBySymbol(histories);
+        feedDigests.keySet().retainAll(finishedScan.getListedSymbols());
+        this.feedsBySymbol = Futures.mapInParallel(
+                        List.copyOf(feedDigests.entrySet()),
+                        entry -> new RecordedFeed(entry.getKey(), entry.getValue()),
+                        executor)
+                .stream()
+                .collect(Collectors.toMap(RecordedFeed::getSymbol, feed -> feed));
         histories.stream()
                 .flatMap(history -> history.streams().stream())
                 .forEach(stream -> requestedCheckpoints
@@ -84,8 +98,8 @@ final class JournalDigester {
      */
     static List<JournalDigest> computeDigests(
             List<ReplicaJournal> journals, List<HistoryDigest> histories, Executor executor) {
-        List<JournalScan> scans = new ArrayList<>(Futures.mapInParallel(
-                journals, journal -> new JournalScan(journal).readEntries(entry -> {}), executor));
+        List<JournalScan> scans = new ArrayList<>(
+                Futures.mapInParallel(journals, journal -> new JournalScan(journal).readSymbols(), executor));
         scans.sort(
                 Comparator.comparing((JournalScan scan) -> scan.getLastEntry().id())
                         .reversed());
@@ -100,7 +114,8 @@ final class JournalDigester {
         }
         List<List<JournalDigest>> digests = Futures.mapInParallel(
                 groups,
-                group -> new JournalDigester(group.get(0), group.subList(1, group.size()), histories).replayJournal(),
+                group -> new JournalDigester(group.get(0), group.subList(1, group.size()), histories, executor)
+                        .replayJournal(),
                 executor);
         return digests.stream().flatMap(List::stream).toList();
     }
@@ -110,13 +125,15 @@ final class JournalDigester {
         if (scan.getIncompleteReason() == null) {
             feeds.values().forEach(FeedVerifier::onJournalEnd);
         }
+        Futures.mapInParallel(List.copyOf(feedsBySymbol.values()), feed -> feed.checkBooks(Long.MAX_VALUE), executor)
+                .forEach(findings::addViolations);
         List<JournalDigest> digests = new ArrayList<>(List.of(buildDigest(scan, buildStreams())));
         streamsByJournal.forEach((prefix, streams) -> digests.add(buildDigest(prefix, streams)));
         // The checksums of these journals show that they are not prefixes after all.
         pendingPrefixes.values().stream()
                 .flatMap(List::stream)
                 .forEach(diverged ->
-                        digests.addAll(new JournalDigester(diverged, List.of(), histories).replayJournal()));
+                        digests.addAll(new JournalDigester(diverged, List.of(), histories, executor).replayJournal()));
         return digests;
     }
 
@@ -132,6 +149,7 @@ final class JournalDigester {
                 source.getJournal().partition(),
                 source.getIncompleteReason(),
                 source.getSamples(),
+                source.getEpochEndsNs(),
                 streams,
                 checkedFeedCounts,
                 outages.getPostponedDeadlineCount(),
@@ -188,12 +206,12 @@ final class JournalDigester {
     }
 
     private void addFeedVerifier(long symbol) {
-        List<FeedDigest> recordedFeeds = feedsBySymbol.get(symbol);
-        if (recordedFeeds != null && !feeds.containsKey(symbol)) {
+        RecordedFeed recordedFeed = feedsBySymbol.get(symbol);
+        if (recordedFeed != null && !feeds.containsKey(symbol)) {
             feeds.put(
                     symbol,
                     new FeedVerifier(
-                            Objects.requireNonNull(exchange.findBook(symbol)), recordedFeeds, outages, findings));
+                            Objects.requireNonNull(exchange.findBook(symbol)), recordedFeed, outages, findings));
         }
     }
 

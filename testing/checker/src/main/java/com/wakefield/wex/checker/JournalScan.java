@@ -2,13 +2,18 @@ package com.wakefield.wex.checker;
 
 import com.wakefield.wex.checker.digest.JournalDigest.EntryId;
 import com.wakefield.wex.checker.digest.JournalDigest.EntrySample;
+import com.wakefield.wex.checker.feed.PartitionOutages;
+import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,13 +24,26 @@ final class JournalScan {
     private final ReplicaJournal journal;
     private final List<EntrySample> samples = new ArrayList<>();
     private final Map<Long, Long> epochEndPositions = new HashMap<>();
+    private final List<Long> epochEndsNs = new ArrayList<>();
     private final PartitionOutages outages = new PartitionOutages();
+    private final Set<Long> listedSymbols = new HashSet<>();
     private EntrySample lastEntry = new EntrySample(new EntryId(-1, 0), 0);
     private @Nullable String incompleteReason;
     private long endPosition;
+    private long lastTimestampNs;
 
     JournalScan(ReplicaJournal journal) {
         this.journal = journal;
+    }
+
+    /** Reads all entries for {@link #getListedSymbols} too, and returns this scan. */
+    JournalScan readSymbols() {
+        Frame frame = new Frame();
+        return readEntries(entry -> entry.forEachInput(frame, (timestampNs, input) -> {
+            if (input.getType() == SymbolRulesInputDecoder.TEMPLATE_ID) {
+                listedSymbols.add(input.decode(new SymbolRulesInputDecoder()).symbol());
+            }
+        }));
     }
 
     /** Passes each entry to {@code consumer}, and returns this scan. */
@@ -58,6 +76,14 @@ final class JournalScan {
         return samples;
     }
 
+    List<Long> getEpochEndsNs() {
+        return epochEndsNs;
+    }
+
+    Set<Long> getListedSymbols() {
+        return listedSymbols;
+    }
+
     PartitionOutages getOutages() {
         return outages;
     }
@@ -83,6 +109,10 @@ final class JournalScan {
                 || previous.position() / SAMPLE_INTERVAL_BYTES != endPosition / SAMPLE_INTERVAL_BYTES) {
             samples.add(lastEntry);
         }
+        if (endPosition > 0 && previous.epoch() != entry.getEpoch()) {
+            epochEndsNs.add(lastTimestampNs);
+        }
+        lastTimestampNs = entry.getTimestampNs();
         endPosition = entry.getEndPosition();
         epochEndPositions.put(entry.getEpoch(), endPosition);
     }

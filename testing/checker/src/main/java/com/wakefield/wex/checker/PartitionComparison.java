@@ -1,6 +1,7 @@
 package com.wakefield.wex.checker;
 
 import com.wakefield.wex.checker.StreamComparison.Outcome;
+import com.wakefield.wex.checker.digest.Findings;
 import com.wakefield.wex.checker.digest.JournalDigest;
 import com.wakefield.wex.checker.digest.JournalDigest.EntryId;
 import com.wakefield.wex.checker.digest.JournalDigest.EntrySample;

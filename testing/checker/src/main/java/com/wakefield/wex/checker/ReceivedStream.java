@@ -1,5 +1,6 @@
 package com.wakefield.wex.checker;
 
+import com.wakefield.wex.checker.digest.Findings;
 import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.checker.digest.StreamDigest;
 import com.wakefield.wex.checker.digest.StreamDigest.StreamId;

@@ -2,24 +2,28 @@ package com.wakefield.wex.checker;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.wakefield.wex.checker.digest.Findings;
 import com.wakefield.wex.checker.digest.OrderTiming;
-import com.wakefield.wex.checker.digest.Promise;
+import com.wakefield.wex.checker.digest.OrderTiming.LateOrder;
+import com.wakefield.wex.checker.digest.OrderTiming.OffsetSample;
 import com.wakefield.wex.checker.history.FixDelivery;
 import com.wakefield.wex.checker.history.HistoryListener;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
+import java.util.ArrayList;
+import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compares each order's sequencing timestamp with its deadline, from the time at which its client sent it. Unlike
- * {@code queuedUs}, this does not depend on the exchange's own measurement.
+ * {@code queuedUs}, this does not depend on the exchange's own measurement. {@link LateOrderVerifier} decides about the
+ * orders that seem late.
  */
 final class SequencingDelayChecker implements HistoryListener {
     private static final long MAX_QUEUED_NS = MICROSECONDS.toNanos(MarketRules.MAX_QUEUED_US);
@@ -30,14 +34,17 @@ final class SequencingDelayChecker implements HistoryListener {
     /** Histories of the second release have a FIX session's timestamps in whole seconds, which time nothing. */
     private static final long RELEASED_FIX_RESOLUTION_NS = SECONDS.toNanos(1);
 
-    /** Two hosts' clocks drift apart by at most 200 parts per million. */
-    private static final int CLOCK_DRIFT_DIVISOR = 5_000;
+    private static final long SAMPLE_INTERVAL_NS = MILLISECONDS.toNanos(100);
+
+    /** Bounds the digest. Further late orders are violations at once. */
+    private static final int MAX_LATE_ORDER_COUNT = 100_000;
 
     private static final long NO_STATED_DELAY = 0;
 
     private final Findings findings;
     private final Int2ObjectHashMap<Session> sessions = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<ClockOffset> offsetsByPartition = new Int2ObjectHashMap<>();
+    private final List<LateOrder> lateOrders = new ArrayList<>();
     private Flush nextFlush = new Flush();
     private long retransmissionDelayNs;
     private long untimedCount;
@@ -60,12 +67,30 @@ final class SequencingDelayChecker implements HistoryListener {
         }
     }
 
-    /**
-     * An upper bound of a primary's clock less the client's, as of {@code timeNs}. It includes the fastest delivery.
-     */
+    /** The offset of a partition's clock, of which {@code sample} is the bound as of {@code timeNs}. */
     private static final class ClockOffset {
-        long offsetNs = Long.MAX_VALUE / 2;
+        final Long2ObjectHashMap<OffsetSample> lowestSamplesByInterval = new Long2ObjectHashMap<>();
+        OffsetSample sample = new OffsetSample(0, 0, 0, Long.MAX_VALUE / 2);
         long timeNs;
+
+        /**
+         * An input is sequenced between its send time and its answer. If the bound contradicts that, a clock has
+         * changed.
+         */
+        long updateOffsetNs(OffsetSample newSample, long answerTimeNs) {
+            long interval = newSample.maxTimestampNs() / SAMPLE_INTERVAL_NS;
+            OffsetSample lowestSample = lowestSamplesByInterval.get(interval);
+            if (lowestSample == null || newSample.offsetNs() < lowestSample.offsetNs()) {
+                lowestSamplesByInterval.put(interval, newSample);
+            }
+            long offsetNs = sample.computeOffsetNs(answerTimeNs - timeNs);
+            if (offsetNs > newSample.offsetNs() || offsetNs < newSample.maxTimestampNs() - answerTimeNs) {
+                sample = newSample;
+                timeNs = answerTimeNs;
+                return newSample.offsetNs();
+            }
+            return offsetNs;
+        }
     }
 
     private record Request(long intendedTimeNs, Flush flush, long statedDelayNs, int backlogCount) {}
@@ -88,7 +113,11 @@ final class SequencingDelayChecker implements HistoryListener {
     }
 
     OrderTiming getTiming() {
-        return new OrderTiming(untimedCount);
+        List<OffsetSample> samples = new ArrayList<>();
+        if (!lateOrders.isEmpty()) {
+            offsetsByPartition.values().forEach(offset -> samples.addAll(offset.lowestSamplesByInterval.values()));
+        }
+        return new OrderTiming(untimedCount, lateOrders, samples);
     }
 
     @Override
@@ -145,38 +174,37 @@ final class SequencingDelayChecker implements HistoryListener {
             return;
         }
         long resolutionNs = session.isFix ? FIX_RESOLUTION_NS : 0;
-        long sequencingNs =
-                report.timestampNs() - resolutionNs - updateOffsetNs(request, report, timeNs + resolutionNs);
+        long minTimestampNs = report.timestampNs() - resolutionNs;
+        OffsetSample sample = new OffsetSample(
+                report.partition(),
+                minTimestampNs,
+                report.timestampNs(),
+                report.timestampNs() - request.intendedTimeNs);
+        ClockOffset offset = offsetsByPartition.computeIfAbsent(report.partition(), unused -> new ClockOffset());
+        long sequencingNs = minTimestampNs - offset.updateOffsetNs(sample, timeNs + resolutionNs);
         Flush flush = request.flush;
         if (!RequestTracker.isEffectOfOrderId(report.reportType()) || !flush.isRecorded) {
             return;
         }
         boolean statesDeadline = request.statedDelayNs != NO_STATED_DELAY;
+        long maxDelayNs = statesDeadline ? request.statedDelayNs : flush.maxDelayNs;
+        long delayNs = sequencingNs - flush.timeNs;
         if ((!statesDeadline && request.backlogCount > flush.maxBacklogCount)
                 || report.requestId() <= session.lastInterruptedRequestId) {
             untimedCount++;
-        } else if (sequencingNs - flush.timeNs > (statesDeadline ? request.statedDelayNs : flush.maxDelayNs)) {
-            findings.addViolation(
-                    Promise.DEADLINE,
-                    "request " + report.requestId() + " of session " + receivingSession + " was " + report.reportType()
-                            + " at least " + NANOSECONDS.toMicros(sequencingNs - flush.timeNs)
-                            + " us after it was sent");
+        } else if (delayNs > maxDelayNs) {
+            String description =
+                    "request " + report.requestId() + " of session " + receivingSession + " was " + report.reportType();
+            addLateOrder(new LateOrder(description, minTimestampNs, flush.timeNs, maxDelayNs, delayNs, offset.sample));
         }
     }
 
-    /**
-     * An input is sequenced between its send time and its answer. If the bound contradicts that, a clock has changed.
-     */
-    private long updateOffsetNs(Request request, ReportDecoder answer, long answerTimeNs) {
-        ClockOffset offset = offsetsByPartition.computeIfAbsent(answer.partition(), unused -> new ClockOffset());
-        long offsetNs = offset.offsetNs + Math.abs(answerTimeNs - offset.timeNs) / CLOCK_DRIFT_DIVISOR;
-        long maxOffsetNs = answer.timestampNs() - request.intendedTimeNs;
-        if (offsetNs > maxOffsetNs || offsetNs < answer.timestampNs() - answerTimeNs) {
-            offset.offsetNs = maxOffsetNs;
-            offset.timeNs = answerTimeNs;
-            return maxOffsetNs;
+    private void addLateOrder(LateOrder order) {
+        if (lateOrders.size() < MAX_LATE_ORDER_COUNT) {
+            lateOrders.add(order);
+        } else {
+            LateOrderVerifier.addViolation(order, order.delayNs(), findings);
         }
-        return offsetNs;
     }
 
     private Session getSession(int sessionNumber) {

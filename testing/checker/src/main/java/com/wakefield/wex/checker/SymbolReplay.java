@@ -1,8 +1,12 @@
 package com.wakefield.wex.checker;
 
 import com.wakefield.wex.checker.digest.FeedDigest;
+import com.wakefield.wex.checker.digest.Findings;
 import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.checker.digest.Violations;
+import com.wakefield.wex.checker.feed.FeedVerifier;
+import com.wakefield.wex.checker.feed.PartitionOutages;
+import com.wakefield.wex.checker.feed.RecordedFeed;
 import com.wakefield.wex.checker.reference.ReferenceBook;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.Symbols;
@@ -28,6 +32,7 @@ final class SymbolReplay {
             Set.of(Reason.SELF_TRADE, Reason.PRICE_COLLAR, Reason.PRICE_BAND, Reason.SWEEP_LIMIT);
 
     private final ReferenceBook book;
+    private final RecordedFeed recordedFeed;
     private final FeedVerifier feeds;
     private final Findings findings = new Findings();
 
@@ -52,9 +57,10 @@ final class SymbolReplay {
 
     private long firstFeedViolationSequence;
 
-    SymbolReplay(long symbol, List<FeedDigest> recordedFeeds) {
+    SymbolReplay(long symbol, List<FeedDigest> feedDigests) {
         this.book = new ReferenceBook(symbol, this::onExpectedReport);
-        this.feeds = new FeedVerifier(book, recordedFeeds, new PartitionOutages(), findings);
+        this.recordedFeed = new RecordedFeed(symbol, feedDigests);
+        this.feeds = new FeedVerifier(book, recordedFeed, new PartitionOutages(), findings);
         this.firstFeedViolations = findings.getViolations();
     }
 
@@ -82,11 +88,15 @@ final class SymbolReplay {
         return firstProtectionSequence != Long.MAX_VALUE && firstProtectionSequence <= divergedSequence;
     }
 
-    List<Violations> getViolations() {
-        if (needsJournal()) {
-            return firstFeedViolationSequence < firstProtectionSequence ? firstFeedViolations : List.of();
+    List<Violations> findViolations() {
+        Findings result = new Findings();
+        if (!needsJournal()) {
+            result.addViolations(findings.getViolations());
+        } else if (firstFeedViolationSequence < firstProtectionSequence) {
+            result.addViolations(firstFeedViolations);
         }
-        return findings.getViolations();
+        result.addViolations(recordedFeed.checkBooks(needsJournal() ? firstProtectionSequence - 1 : Long.MAX_VALUE));
+        return result.getViolations();
     }
 
     int getBufferedEventCount() {

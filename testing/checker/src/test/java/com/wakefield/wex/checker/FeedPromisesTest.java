@@ -10,8 +10,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.wakefield.wex.checker.ScriptedRun.Input;
 import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.checker.history.BookDigest;
+import com.wakefield.wex.checker.history.History;
 import com.wakefield.wex.checker.history.HistoryWriter;
+import com.wakefield.wex.checker.history.MemoryHistory;
 import com.wakefield.wex.protocol.codec.Side;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -54,6 +57,42 @@ class FeedPromisesTest {
         receiveBook(3, digestAfterBid, 1);
 
         assertBothChecksFind(Promise.FEED_BOOKS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldCheckEachDepthAndALaggingSubscribersBooks(boolean isWrong) {
+        receiveBook(3, digestAfterTrade, 1);
+        writer.recordBook(SUBSCRIBER + 1, ACME, 1, DEPTH, digestAfterBid, 2 * MILLISECOND_NS);
+        writer.recordBook(SUBSCRIBER + 2, ACME, 1, 1, isWrong ? digestAfterTrade : digestAfterBid, 3 * MILLISECOND_NS);
+
+        assertVerdict(isWrong, Promise.FEED_BOOKS);
+    }
+
+    @Test
+    void shouldCatchAWrongBookOfASequenceThatAnotherSubscriberReceivedIntact() {
+        receiveBook(1, digestAfterBid, 1);
+        receiveBook(3, digestAfterTrade, 2);
+        writer.recordBook(SUBSCRIBER + 1, ACME, 1, DEPTH, digestAfterTrade, 3 * MILLISECOND_NS);
+
+        assertBothChecksFind(Promise.FEED_BOOKS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldCheckTheBooksOfEveryHistory(boolean isWrong) {
+        receiveBook(3, digestAfterTrade, 1);
+        MemoryHistory other = new MemoryHistory("other");
+        try (HistoryWriter otherWriter = other.getWriter()) {
+            otherWriter.recordBook(SUBSCRIBER + 1, ACME, 3, DEPTH, isWrong ? digestAfterBid : digestAfterTrade, 0);
+        }
+        List<Input> journal = run.copyJournal();
+        List<History> histories = new ArrayList<>(run.finishHistories());
+        histories.add(other);
+
+        assertViolates(
+                Checker.check(histories, ScriptedRun.createReplicas(List.of(journal, journal, journal)), Runnable::run),
+                isWrong ? new Promise[] {Promise.FEED_BOOKS} : new Promise[0]);
     }
 
     @Test

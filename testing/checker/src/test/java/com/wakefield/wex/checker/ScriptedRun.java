@@ -57,6 +57,9 @@ final class ScriptedRun {
     private final ReferenceExchange exchange = new ReferenceExchange(this::onReport);
     private long lastRequestId;
     private long nowNs;
+    private long epoch = 1;
+    private long clockOffsetNs;
+    private long lastTimestampNs;
 
     ScriptedRun() {
         this(MarketRules.VERSION);
@@ -112,6 +115,12 @@ final class ScriptedRun {
 
     void advanceMs(int durationMs) {
         nowNs += MILLISECONDS.toNanos(durationMs);
+    }
+
+    /** Starts an epoch whose primary's clock is {@code clockOffsetMs} ahead of the client's. */
+    void changePrimary(int clockOffsetMs) {
+        epoch++;
+        clockOffsetNs = MILLISECONDS.toNanos(clockOffsetMs);
     }
 
     HistoryWriter getWriter() {
@@ -266,8 +275,9 @@ final class ScriptedRun {
     private <T extends MessageEncoderFlyweight> void journalInput(T encoder, Consumer<T> fields) {
         UnsafeBuffer frame = Frame.allocate(encoder);
         fields.accept(encoder);
-        inputs.add(new Input(1, ++nowNs, frame));
-        exchange.onInput(nowNs, new Frame().wrap(frame, 0));
+        lastTimestampNs = Math.max(lastTimestampNs, ++nowNs + clockOffsetNs);
+        inputs.add(new Input(epoch, lastTimestampNs, frame));
+        exchange.onInput(lastTimestampNs, new Frame().wrap(frame, 0));
     }
 
     private void onReport(ReportDecoder report) {

@@ -1,6 +1,7 @@
 package com.wakefield.wex.checker;
 
 import static com.wakefield.wex.checker.ScriptedRun.BUYER;
+import static com.wakefield.wex.checker.ScriptedRun.SELLER;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -156,6 +157,54 @@ class SequencingDelayTest {
                 .containsExactly("request 3 of session 1 was ACCEPTED at least 18996 us after it was sent");
     }
 
+    /** The answer is too slow to contradict the offset of the previous primary. */
+    @ParameterizedTest
+    @CsvSource({"30, 0", "31, 1"})
+    void shouldTimeAnOrderByTheClockOfANewPrimaryThatIsAhead(int delayMs, int violationCount) {
+        recordMaxOrderDelayMs(30);
+        run.advanceMs(100);
+        processAfterMs(run.sendOrder(BUYER, 2, 100), 1);
+        run.changePrimary(10);
+
+        deliverAfterMs(journalAfterMs(run.sendOrder(BUYER, 3, 100), delayMs), 100);
+        processAfterMs(run.sendOrder(BUYER, 4, 100), 0);
+
+        CheckResult result = run.checkWithJournals();
+        assertThat(result.violations()).hasSize(violationCount);
+        assertThat(result.omissions()).isEmpty();
+    }
+
+    /** The answer arrives after one from a new primary whose clock is behind, and which repeats the last timestamp. */
+    @ParameterizedTest
+    @CsvSource({"30, 0", "31, 1"})
+    void shouldTimeAnOrderByTheClockOfThePreviousPrimary(int delayMs, int violationCount) {
+        recordMaxOrderDelayMs(30);
+        run.advanceMs(100);
+        List<ScriptedRun.Report> reports = journalAfterMs(run.sendOrder(BUYER, 2, 100), delayMs);
+        run.changePrimary(-20);
+        run.advanceMs(10);
+        processAfterMs(run.sendCancel(SELLER, 1), 0);
+
+        deliverAfterMs(reports, 100);
+
+        CheckResult result = run.checkWithJournals();
+        assertThat(result.violations()).hasSize(violationCount);
+        assertThat(result.omissions()).isEmpty();
+    }
+
+    @Test
+    void shouldCountAnOrderWhosePrimaryHasNoKnownClockOffset() {
+        run.advanceMs(1);
+        run.changePrimary(10);
+
+        deliverAfterMs(journalAfterMs(run.sendOrder(BUYER, 2, 100), 1), 100);
+
+        CheckResult result = run.checkWithJournals();
+        assertThat(result.violations()).isEmpty();
+        assertThat(result.omissions())
+                .containsExactly("deadlines of orders whose primary has no known clock offset: 1");
+    }
+
     @Test
     void shouldTimeAFixOrderToTheMillisecond() {
         run.getWriter().recordFixMessage(BUYER, FixDelivery.LOGON, 1, 2, run.getNowNs());
@@ -168,9 +217,18 @@ class SequencingDelayTest {
     }
 
     private void processAfterMs(ScriptedRun.Request request, int delayMs) {
+        deliverAfterMs(journalAfterMs(request, delayMs), 0);
+    }
+
+    private List<ScriptedRun.Report> journalAfterMs(ScriptedRun.Request request, int delayMs) {
         recordFlush();
         run.advanceMs(delayMs);
-        run.processRequest(request);
+        return run.journalRequest(request);
+    }
+
+    private void deliverAfterMs(List<ScriptedRun.Report> reports, int delayMs) {
+        run.advanceMs(delayMs);
+        reports.forEach(run::deliverReport);
     }
 
     private void recordMaxOrderDelayMs(int delayMs) {

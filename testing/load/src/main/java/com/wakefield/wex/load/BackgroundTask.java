@@ -7,18 +7,18 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.agrona.LangUtil;
 
 /** A thread whose exception is thrown, once and unwrapped, in the thread that supervises it. */
-final class BackgroundTask {
+public final class BackgroundTask {
     private final CompletableFuture<Void> completion = new CompletableFuture<>();
     private final AtomicReference<Throwable> failure = new AtomicReference<>();
 
     /** The work of the thread. */
-    interface Body {
+    public interface Body {
         void run() throws IOException, InterruptedException;
     }
 
     private BackgroundTask() {}
 
-    static BackgroundTask start(String threadName, Body body) {
+    public static BackgroundTask start(String threadName, Body body) {
         BackgroundTask task = new BackgroundTask();
         Thread thread = new Thread(() -> task.runBody(body), threadName);
         thread.setDaemon(true);
@@ -27,12 +27,12 @@ final class BackgroundTask {
     }
 
     /** Waits until all of {@code tasks} have ended, and then throws the first failure. */
-    static void awaitAll(List<BackgroundTask> tasks) {
+    public static void awaitAll(List<BackgroundTask> tasks) {
         tasks.forEach(task -> task.completion.join());
         tasks.forEach(BackgroundTask::throwIfFailed);
     }
 
-    void throwIfFailed() {
+    public void throwIfFailed() {
         Throwable exception = failure.getAndSet(null);
         if (exception != null) {
             LangUtil.rethrowUnchecked(exception);

@@ -2,7 +2,9 @@ package com.wakefield.wex.load;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.wakefield.wex.client.feed.FeedTransport;
-import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.load.synthetic.Profile;
+import com.wakefield.wex.load.synthetic.SyntheticMarket;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -21,21 +23,20 @@ public final class LoadOptions {
     private static final int MAX_SECONDS = 86_400;
 
     /** Whether the run may change the CPU affinity of this process, which child processes would inherit. */
-    transient boolean ownsProcess;
+    public transient boolean ownsProcess;
 
     /** The nodes of the second site, which sessions and subscribers try after those of their own. */
-    transient List<NodeConfig> otherSiteNodes = List.of();
+    public transient List<NodeConfig> otherSiteNodes = List.of();
 
     @Option(names = "--output", required = true, paramLabel = "O", description = "A directory that holds no run yet.")
-    Path output;
+    public Path output;
 
     @Option(names = "--profile", paramLabel = "steady|surge|overload", description = "Send synthetic orders.")
     @Nullable
     Profile profile;
 
     @Option(names = "--workload", paramLabel = "W", description = "Send the rows of W/orders.csv.")
-    @Nullable
-    Path workload;
+    public @Nullable Path workload;
 
     @Option(
             names = "--rate",
@@ -53,23 +54,22 @@ public final class LoadOptions {
     Double seconds;
 
     @Option(names = "--seed", paramLabel = "N", description = "The random seed (default: a fresh one).")
-    long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
+    public long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
 
     @Option(names = "--subscribers", paramLabel = "N", description = "Feed subscribers, over all shards (default: 0).")
-    int subscribers;
+    public int subscribers;
 
     @Option(
             names = "--subscriber-groups",
             paramLabel = "FILE",
             description = "Feed subscribers, as groups in a CSV file.")
-    @Nullable
-    Path subscriberGroups;
+    public @Nullable Path subscriberGroups;
 
     @Option(
             names = "--feed-transport",
             paramLabel = "auto|tcp",
             description = "How subscribers get their books (default: auto, which is UDP where that works).")
-    FeedTransport feedTransport = FeedTransport.AUTO;
+    public FeedTransport feedTransport = FeedTransport.AUTO;
 
     @Option(
             names = "--sessions",
@@ -148,8 +148,7 @@ public final class LoadOptions {
     int subscriberShards;
 
     @Option(names = "--start-at", paramLabel = "TIME", description = "The start time, such as 2027-01-08T14:00:00Z.")
-    @Nullable
-    Instant startAt;
+    public @Nullable Instant startAt;
 
     @Option(
             names = "--max-transit-ms",
@@ -183,7 +182,7 @@ public final class LoadOptions {
             names = "--timeout",
             paramLabel = "S",
             description = "Seconds to wait for a login or an answer (default: ${DEFAULT-VALUE}).")
-    int timeoutSeconds = 30;
+    public int timeoutSeconds = 30;
 
     @Option(
             names = "--warm-up",
@@ -191,7 +190,7 @@ public final class LoadOptions {
             defaultValue = "true",
             fallbackValue = "true",
             description = "First compile the generator's own code, without the cluster (default: yes).")
-    boolean warmUp;
+    public boolean warmUp;
 
     /** Parses the options of {@code wex load}, other than {@code --dir}. */
     public static LoadOptions parse(String... arguments) {
@@ -201,7 +200,7 @@ public final class LoadOptions {
     }
 
     /** Checks the values and their combination, and fills in a profile's defaults. */
-    void conclude() {
+    public void conclude() {
         if ((profile == null) == (workload == null)) {
             throw new IllegalArgumentException("give exactly one of --profile and --workload");
         }
@@ -253,7 +252,7 @@ public final class LoadOptions {
     }
 
     /** Returns this process's part of the subscribers, if it has one. */
-    Optional<Shard> findSubscriberShard() {
+    public Optional<Shard> findSubscriberShard() {
         if (subscribers == 0 && subscriberGroups == null) {
             return Optional.empty();
         }

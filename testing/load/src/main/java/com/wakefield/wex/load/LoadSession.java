@@ -4,9 +4,13 @@ import com.wakefield.wex.checker.history.FixDelivery;
 import com.wakefield.wex.checker.history.HistoryWriter;
 import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.client.TradingSession;
-import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.load.client.NativeSessionClient;
+import com.wakefield.wex.load.client.SessionClient;
 import com.wakefield.wex.load.fix.FixSessionClient;
 import com.wakefield.wex.load.fix.FixSessionListener;
+import com.wakefield.wex.load.measurement.PendingRequests;
+import com.wakefield.wex.load.measurement.RequestMeter;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.ReplayStart;
@@ -22,7 +26,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** A trading session or drop copy whose requests are timed, and whose messages are recorded in a history. */
-final class LoadSession implements FixSessionListener {
+public final class LoadSession implements FixSessionListener {
     static final int NO_TAG = -1;
 
     private final int index;
@@ -43,7 +47,7 @@ final class LoadSession implements FixSessionListener {
     private int unansweredCount;
     private long recordedMaxDelayNs = -1;
 
-    LoadSession(
+    public LoadSession(
             int index,
             SessionPlan plan,
             boolean keepsStandby,
@@ -90,17 +94,17 @@ final class LoadSession implements FixSessionListener {
         return trading.getHighestOrderId();
     }
 
-    void setSource(RequestSource source) {
+    public void setSource(RequestSource source) {
         this.source = source;
     }
 
     /** Returns whether the session is logged in and, if it is native, has a report stream from every partition. */
-    boolean isReady(int partitionCount) {
+    public boolean isReady(int partitionCount) {
         return trading.isLoggedIn() && (account.protocol().isFix() || openedPartitions.cardinality() == partitionCount);
     }
 
     /** Describes why the session is not {@linkplain #isReady ready}. */
-    String describeLoginState() {
+    public String describeLoginState() {
         return "session " + account.session() + ": "
                 + (trading.isLoggedIn()
                         ? "partition " + openedPartitions.nextClearBit(0) + " has not answered"
@@ -136,13 +140,13 @@ final class LoadSession implements FixSessionListener {
     }
 
     /** Counts the requests that were sent before {@code timeNs} and are still pending as unanswered. */
-    void expireRequests(long timeNs) {
+    public void expireRequests(long timeNs) {
         while (pending.removeIfSentBefore(timeNs)) {
             meter.onTimeout(measured, pending, loop.getNowNs());
         }
     }
 
-    void close() {
+    public void close() {
         trading.close();
     }
 

@@ -1,5 +1,7 @@
 package com.wakefield.wex.load;
 
+import com.wakefield.wex.load.synthetic.AliasTable;
+import com.wakefield.wex.load.synthetic.RateSchedule;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import java.util.Arrays;
 import java.util.SplittableRandom;

@@ -4,9 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import com.wakefield.wex.config.AccessProtocol;
-import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.accounts.AccessProtocol;
+import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.load.measurement.TimeRange;
+import com.wakefield.wex.load.synthetic.Profile;
+import com.wakefield.wex.load.synthetic.RateSchedule;
+import com.wakefield.wex.load.synthetic.SyntheticMarket;
 import com.wakefield.wex.protocol.MarketRules;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,7 +22,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Synthetic traffic: sessions by Zipf's law with exponent 1, and symbols by the weights of their listings. */
-final class ProfileTraffic implements Traffic {
+public final class ProfileTraffic implements Traffic {
     /**
      * Resting orders per message of the peak: deep books that are built before a surge peaks, and barely alter the mix.
      */
@@ -32,7 +36,7 @@ final class ProfileTraffic implements Traffic {
     private final Map<Account, Double> sessionRates = new LinkedHashMap<>();
     private final @Nullable Account floodingAccount;
 
-    ProfileTraffic(ClusterConfig config, LoadOptions options) {
+    public ProfileTraffic(ClusterConfig config, LoadOptions options) {
         this.options = options;
         double rate = requireNonNull(options.rate).doubleValue();
         schedule = RateSchedule.of(

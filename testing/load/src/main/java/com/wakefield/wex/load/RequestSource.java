@@ -3,7 +3,7 @@ package com.wakefield.wex.load;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 
 /** The requests of one sending thread, in the order of their intended send times. */
-interface RequestSource {
+public interface RequestSource {
     /** There are no more requests. */
     long EXHAUSTED = Long.MAX_VALUE;
 

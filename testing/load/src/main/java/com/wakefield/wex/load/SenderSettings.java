@@ -3,13 +3,13 @@ package com.wakefield.wex.load;
 import static java.util.Objects.requireNonNullElse;
 
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.server.cpu.CpuPlan;
 import java.util.List;
 
 /** How the sending threads of this process run. {@link LoadOptions} describes each value. */
-record SenderSettings(
+public record SenderSettings(
         int threadCount,
         boolean spin,
         int writeIntervalUs,
@@ -24,11 +24,10 @@ record SenderSettings(
     /** A FIX order states no deadline, which so starts only when the sender's kernel has delivered it. */
     static final int DEFAULT_MAX_TRANSIT_MS = 5;
 
-    /** A busier thread batches its writes, which a member with one session would not, and that counts as latency. */
-    private static final double TARGET_THREAD_UTILIZATION = 0.25;
+    private static final double TARGET_THREAD_UTILIZATION = 0.5;
 
     /** Chooses the values that {@code options} leave open, for this machine and its {@code sessions}. */
-    static SenderSettings choose(ClusterConfig config, LoadOptions options, List<SessionPlan> sessions) {
+    public static SenderSettings choose(ClusterConfig config, LoadOptions options, List<SessionPlan> sessions) {
         int coreCount = Runtime.getRuntime().availableProcessors();
         boolean isLocal = config.nodes().stream().allMatch(NodeConfig::isOnLoopback);
         int gatewayCount = config.getNodes(NodeKind.GATEWAY).size();

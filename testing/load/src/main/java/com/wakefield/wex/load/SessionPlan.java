@@ -1,12 +1,12 @@
 package com.wakefield.wex.load;
 
-import com.wakefield.wex.config.AccessProtocol;
-import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeCounts;
-import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.accounts.AccessProtocol;
+import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeCounts;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.load.fix.FixEndpoints;
 import com.wakefield.wex.transport.Endpoint;
 import java.util.ArrayList;
@@ -28,21 +28,19 @@ import java.util.stream.Stream;
  * @param measured whether the figures of the peak include its requests
  * @param gateways in the order in which the session tries them
  */
-record SessionPlan(Account account, double peakRate, boolean measured, List<Endpoint> gateways) {
-    private static final double BATCH_INTERVAL_SECONDS = 800e-6;
-
-    /** A session with more messages in that interval is written sooner. */
-    private static final double SMALL_BATCH_SIZE = 3;
-
-    private static final double SECONDS_PER_BATCH = 7e-6;
-    private static final double SECONDS_PER_MESSAGE = 0.8e-6;
+public record SessionPlan(Account account, double peakRate, boolean measured, List<Endpoint> gateways) {
+    // These costs assign sessions to gateways, so they are part of the surge's definition. Do not fit them to a
+    // release.
+    private static final double BATCH_INTERVAL_SECONDS = 250e-6;
+    private static final double SECONDS_PER_BATCH = 12e-6;
+    private static final double SECONDS_PER_MESSAGE = 0.25e-6;
     private static final double SECONDS_PER_FIX_MESSAGE = 3e-6;
 
     /** A virtual network's cost depends on bytes too, so the fastest session needs a gateway to itself. */
     private static final double NETWORK_SECONDS_PER_MESSAGE = 4e-6;
 
     /** Returns the sessions of this process. Every shard computes the same split, whatever its machine. */
-    static List<SessionPlan> planShard(ClusterConfig config, LoadOptions options, Traffic traffic) {
+    public static List<SessionPlan> planShard(ClusterConfig config, LoadOptions options, Traffic traffic) {
         Shard shard = options.findSessionShard().orElse(null);
         if (shard == null) {
             return List.of();
@@ -109,13 +107,11 @@ record SessionPlan(Account account, double peakRate, boolean measured, List<Endp
     }
 
     /**
-     * Returns the cores that one end of this session needs at the peak. A socket read and a write cost as much as 9
+     * Returns the cores that one end of this session needs at the peak. A socket read and a write cost as much as 50
      * messages, and a fast session puts many messages in each, so the cost is far from proportional to the rate.
      */
     double estimateCores() {
-        double batchSize = peakRate * BATCH_INTERVAL_SECONDS;
-        batchSize = Math.min(batchSize, Math.sqrt(batchSize * SMALL_BATCH_SIZE));
-        double batchRate = peakRate / (batchSize + Math.exp(-batchSize));
+        double batchRate = -Math.expm1(-peakRate * BATCH_INTERVAL_SECONDS) / BATCH_INTERVAL_SECONDS;
         double secondsPerMessage = (account.protocol().isFix() ? SECONDS_PER_FIX_MESSAGE : SECONDS_PER_MESSAGE)
                 + (Endpoint.isLoopback(gateways.get(0).host()) ? 0 : NETWORK_SECONDS_PER_MESSAGE);
         // The extra batch stands for heartbeats, so that idle sessions are spread too.
@@ -162,7 +158,7 @@ record SessionPlan(Account account, double peakRate, boolean measured, List<Endp
      * Splits {@code sessions} into {@code groupCount} consecutive ranges of about the same cost, some possibly empty.
      * Applied to sessions that are grouped by gateway, it gives each group as few gateways as possible.
      */
-    static List<List<SessionPlan>> splitByCost(List<SessionPlan> sessions, int groupCount) {
+    public static List<List<SessionPlan>> splitByCost(List<SessionPlan> sessions, int groupCount) {
         List<List<SessionPlan>> groups = createGroups(groupCount);
         double remainingCores = estimateTotalCores(sessions);
         double groupCores = 0;

@@ -7,7 +7,7 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Part {@code number}, from 1, of a run whose sessions are split over {@code count} processes. */
-record Shard(int number, int count) {
+public record Shard(int number, int count) {
     /** Renumbers this shard among the {@code rangeCount} that follow the first {@code skippedCount}, if it is one. */
     Optional<Shard> findInRange(int skippedCount, int rangeCount) {
         int rangeNumber = number - skippedCount;

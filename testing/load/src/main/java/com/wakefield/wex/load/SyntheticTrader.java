@@ -1,5 +1,7 @@
 package com.wakefield.wex.load;
 
+import com.wakefield.wex.load.synthetic.OpenOrderPool;
+import com.wakefield.wex.load.synthetic.SyntheticMarket;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.Liquidity;
 import com.wakefield.wex.protocol.codec.OrderType;

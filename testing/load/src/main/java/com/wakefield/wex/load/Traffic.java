@@ -1,11 +1,12 @@
 package com.wakefield.wex.load;
 
-import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.load.measurement.TimeRange;
 import java.util.List;
 import java.util.Map;
 
 /** What a run sends: a profile or a workload. */
-interface Traffic extends AutoCloseable {
+public interface Traffic extends AutoCloseable {
     /** Returns the sending sessions of all shards, in a fixed order, with their messages per second at the peak. */
     Map<Account, Double> getSessionRates();
 

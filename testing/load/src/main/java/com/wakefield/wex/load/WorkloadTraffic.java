@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.stream.Collectors.toSet;
 
-import com.wakefield.wex.config.AccessProtocol;
-import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.InputException;
+import com.wakefield.wex.config.accounts.AccessProtocol;
+import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.config.text.InputException;
+import com.wakefield.wex.load.measurement.TimeRange;
+import com.wakefield.wex.load.synthetic.RateSchedule;
 import com.wakefield.wex.load.workload.OrdersReader;
 import com.wakefield.wex.protocol.MarketRules;
 import java.nio.file.Path;
@@ -23,7 +25,7 @@ import java.util.concurrent.locks.LockSupport;
  * The rows of a workload's orders.csv. A first pass over the start of the file finds its errors, sessions and rate
  * before anything is sent. During the run, one thread parses ahead and distributes the rows to the senders.
  */
-final class WorkloadTraffic implements Traffic {
+public final class WorkloadTraffic implements Traffic {
     private static final int MAX_SCANNED_ROW_COUNT = 5_000_000;
     private static final long FULL_QUEUE_PARK_NS = MICROSECONDS.toNanos(500);
     private static final double NANOS_PER_MICRO = 1_000;
@@ -45,7 +47,7 @@ final class WorkloadTraffic implements Traffic {
     private long firstTimeUs;
     private volatile boolean closed;
 
-    WorkloadTraffic(ClusterConfig config, LoadOptions options) {
+    public WorkloadTraffic(ClusterConfig config, LoadOptions options) {
         this.config = config;
         this.ordered = options.ordered;
         this.file = requireNonNull(options.workload).resolve(OrdersReader.FILE_NAME);

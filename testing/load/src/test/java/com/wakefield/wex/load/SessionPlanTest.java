@@ -4,12 +4,12 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import com.wakefield.wex.config.Accounts;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.ClusterSettings;
-import com.wakefield.wex.config.Listings;
-import com.wakefield.wex.config.NodeCounts;
-import com.wakefield.wex.config.NodePlanner;
+import com.wakefield.wex.config.accounts.Accounts;
+import com.wakefield.wex.config.cluster.ClusterSettings;
+import com.wakefield.wex.config.cluster.NodeCounts;
+import com.wakefield.wex.config.cluster.NodePlanner;
+import com.wakefield.wex.config.market.Listings;
 import com.wakefield.wex.transport.Endpoint;
 import java.util.Collection;
 import java.util.List;

@@ -1,5 +1,6 @@
 package com.wakefield.wex.simulator;
 
+import com.wakefield.wex.simulator.cluster.RunLog;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.SortedMap;

@@ -2,11 +2,15 @@ package com.wakefield.wex.simulator;
 
 import static java.util.Objects.requireNonNull;
 
-import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.replication.log.SegmentArchiver;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.replication.segment.SegmentArchiver;
+import com.wakefield.wex.simulator.cluster.Choices;
+import com.wakefield.wex.simulator.cluster.ClusterNode;
+import com.wakefield.wex.simulator.cluster.RunLog;
+import com.wakefield.wex.simulator.cluster.SimulatedCluster;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedProcess;
-import com.wakefield.wex.transport.DiskFile;
+import com.wakefield.wex.transport.disk.DiskFile;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

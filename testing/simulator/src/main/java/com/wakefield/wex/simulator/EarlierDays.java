@@ -2,13 +2,19 @@ package com.wakefield.wex.simulator;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.wakefield.wex.config.ClusterDay;
-import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.cluster.ClusterDay;
+import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.replication.log.LogVerifier;
+import com.wakefield.wex.simulator.cluster.Choices;
+import com.wakefield.wex.simulator.cluster.ClusterNode;
+import com.wakefield.wex.simulator.cluster.PartitionMonitor;
+import com.wakefield.wex.simulator.cluster.RunLog;
+import com.wakefield.wex.simulator.cluster.SimulatedCluster;
+import com.wakefield.wex.simulator.cluster.SupervisedProcess;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.testsupport.Simulation;
-import com.wakefield.wex.transport.Disk;
-import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.disk.Disk;
+import com.wakefield.wex.transport.node.Node;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -3,9 +3,14 @@ package com.wakefield.wex.simulator;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.wakefield.wex.config.AccessProtocol;
-import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.accounts.AccessProtocol;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.cluster.Service;
+import com.wakefield.wex.simulator.cluster.Choices;
+import com.wakefield.wex.simulator.cluster.ClusterNode;
+import com.wakefield.wex.simulator.cluster.ExpectedResults;
+import com.wakefield.wex.simulator.cluster.SimulatedCluster;
+import com.wakefield.wex.simulator.cluster.SupervisedProcess;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.EventLoop;
@@ -60,7 +65,7 @@ final class ItchReader extends SupervisedProcess {
     }
 
     @Override
-    void onStart(SimulatedProcess process) {
+    public void onStart(SimulatedProcess process) {
         connect(process.getLoop());
     }
 

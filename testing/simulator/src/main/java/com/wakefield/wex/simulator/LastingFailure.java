@@ -1,9 +1,13 @@
 package com.wakefield.wex.simulator;
 
-import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.simulator.cluster.Choices;
+import com.wakefield.wex.simulator.cluster.ClusterNode;
+import com.wakefield.wex.simulator.cluster.RunLog;
+import com.wakefield.wex.simulator.cluster.SupervisedProcess;
 import com.wakefield.wex.testsupport.SimulatedNetwork;
 import com.wakefield.wex.testsupport.SimulatedProcess;
-import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.node.Node;
 import java.util.List;
 import java.util.random.RandomGenerator;
 

@@ -6,9 +6,9 @@ import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.replication.log.JournalReader;
-import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.replication.segment.LogSizes;
 import com.wakefield.wex.simulator.LedgerMember.StreamKey;
-import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.disk.Disk;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,11 +16,11 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** The promises to {@link LedgerMember}s that hold although saved entries are lost. */
-final class LedgerChecker {
+public final class LedgerChecker {
     private final Map<String, String> eventsById = new HashMap<>();
 
     /** Throws if another event has had the match ID or the exchange order ID of {@code report}. */
-    void checkIdsAreUnique(ReportDecoder report) {
+    public void checkIdsAreUnique(ReportDecoder report) {
         if (report.reportType() == ReportType.FILLED) {
             checkIdIsUnique("match ID " + report.matchId(), report);
         } else if (report.reportType() == ReportType.ACCEPTED) {
@@ -29,7 +29,7 @@ final class LedgerChecker {
     }
 
     /** Throws unless each member has exactly the reports of the journals on {@code disks}, one for each partition. */
-    static void compareLedgers(List<LedgerMember> members, List<? extends Disk> disks, LogSizes sizes) {
+    public static void compareLedgers(List<LedgerMember> members, List<? extends Disk> disks, LogSizes sizes) {
         Map<StreamKey, NavigableMap<Long, String>> expected = new HashMap<>();
         Frame input = new Frame();
         for (Disk disk : disks) {

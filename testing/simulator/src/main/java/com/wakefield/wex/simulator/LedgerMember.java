@@ -3,12 +3,14 @@ package com.wakefield.wex.simulator;
 import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.client.StreamPosition;
 import com.wakefield.wex.client.TradingSession;
-import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.accounts.Account;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
+import com.wakefield.wex.simulator.cluster.RunLog;
+import com.wakefield.wex.simulator.cluster.SupervisedProcess;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.Endpoint;
@@ -22,8 +24,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A member that keeps every report until a notice voids it, and resumes from its stored positions after a restart. */
-final class LedgerMember extends SupervisedProcess {
-    record StreamKey(int session, int partition) {}
+public final class LedgerMember extends SupervisedProcess {
+    /** Identifies the reports of one session in one partition. */
+    public record StreamKey(int session, int partition) {}
 
     private final int tradingDay;
     private final Supplier<List<Endpoint>> gatewaySupplier;
@@ -34,7 +37,7 @@ final class LedgerMember extends SupervisedProcess {
     private final Map<StreamKey, String> firstVoidReportsByStream = new HashMap<>();
     private @Nullable TradingSession session;
 
-    LedgerMember(
+    public LedgerMember(
             Simulation simulation,
             ClusterConfig config,
             Account account,
@@ -48,15 +51,15 @@ final class LedgerMember extends SupervisedProcess {
         this.reportListener = reportListener;
     }
 
-    Map<StreamKey, NavigableMap<Long, String>> getReportsByStream() {
+    public Map<StreamKey, NavigableMap<Long, String>> getReportsByStream() {
         return reportsByStream;
     }
 
-    boolean isCaughtUp() {
+    public boolean isCaughtUp() {
         return isRunning() && session != null && session.isCaughtUp() && session.getUnansweredCount() == 0;
     }
 
-    void sendRandomRequest() {
+    public void sendRandomRequest() {
         TradingSession current = session;
         if (isRunning()
                 && current != null
@@ -73,7 +76,7 @@ final class LedgerMember extends SupervisedProcess {
     }
 
     @Override
-    void onStart(SimulatedProcess process) {
+    public void onStart(SimulatedProcess process) {
         List<StreamPosition> positions = session == null ? List.of() : session.getStreamPositions();
         SessionOptions options = new SessionOptions(
                 gatewaySupplier.get(), account.credentials(), tradingDay, ReplayStart.START_OF_DAY, positions);

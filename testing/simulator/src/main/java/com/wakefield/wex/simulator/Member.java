@@ -3,14 +3,18 @@ package com.wakefield.wex.simulator;
 import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.client.StreamPosition;
 import com.wakefield.wex.client.TradingSession;
-import com.wakefield.wex.config.Account;
-import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
+import com.wakefield.wex.simulator.cluster.ExpectedResults;
+import com.wakefield.wex.simulator.cluster.RunLog;
+import com.wakefield.wex.simulator.cluster.SimulatedCluster;
+import com.wakefield.wex.simulator.cluster.SupervisedProcess;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +22,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** A member's trading session or drop copy, across the client processes that log in to it. */
-final class Member extends SupervisedProcess {
+public final class Member extends SupervisedProcess {
     private final SimulatedCluster cluster;
     private final Account account;
     private final RandomGenerator random;
@@ -86,7 +90,7 @@ final class Member extends SupervisedProcess {
     }
 
     @Override
-    void onStart(SimulatedProcess process) {
+    public void onStart(SimulatedProcess process) {
         if (!isCurrent(process)) {
             return;
         }

@@ -1,6 +1,6 @@
 package com.wakefield.wex.simulator;
 
-import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.config.market.Listing;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Prices;
@@ -15,6 +15,7 @@ import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.RequestEncoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.simulator.cluster.Choices;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -22,8 +23,8 @@ import java.util.random.RandomGenerator;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Creates the requests of one session. It outlives the session's processes, like a member's order database. */
-final class RequestGenerator {
-    static final int MID_PRICE = 100_000;
+public final class RequestGenerator {
+    public static final int MID_PRICE = 100_000;
 
     /** Marks the orders with a display or minimum quantity. It is a prime that no other order's quantity reaches. */
     private static final int ATTRIBUTED_QUANTITY = 613;

@@ -2,20 +2,25 @@ package com.wakefield.wex.simulator;
 
 import static java.util.Objects.requireNonNull;
 
-import com.wakefield.wex.config.AccessProtocol;
-import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.accounts.AccessProtocol;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
-import com.wakefield.wex.replication.DataDirectory;
-import com.wakefield.wex.replication.JournalSummary;
-import com.wakefield.wex.replication.LastRecovery;
-import com.wakefield.wex.replication.RecoveryEvidence;
-import com.wakefield.wex.replication.log.DataIdentity;
-import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.replication.metadata.DataIdentity;
+import com.wakefield.wex.replication.recovery.JournalSummary;
+import com.wakefield.wex.replication.recovery.RecoveryEvidence;
 import com.wakefield.wex.replication.repair.StoredLogs;
+import com.wakefield.wex.replication.segment.LogSizes;
+import com.wakefield.wex.replication.storage.DataDirectory;
+import com.wakefield.wex.replication.storage.LastRecovery;
+import com.wakefield.wex.simulator.cluster.Choices;
+import com.wakefield.wex.simulator.cluster.ClusterNode;
+import com.wakefield.wex.simulator.cluster.RunLog;
+import com.wakefield.wex.simulator.cluster.RunParameters;
+import com.wakefield.wex.simulator.cluster.SimulatedCluster;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.Simulation;
-import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.node.Node;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -166,6 +171,8 @@ final class RestoreScenario {
         replicas.forEach(ClusterNode::start);
         simulation.runUntil(() -> replicas.stream().allMatch(ClusterNode::isReady), READY_TIMEOUT);
         ClusterNode clone = Choices.pick(random, replicas);
+        // Its peers can save the history's first entry before its own disk has it.
+        simulation.runUntil(() -> hasEntryOfItsEpoch(clone), READY_TIMEOUT);
         ClusterNode.MachineImage cloneImage = clone.createMachineImage();
         replicas.forEach(replica ->
                 replica.restoreMachine(replica == clone ? cloneImage : requireNonNull(originals.get(replica))));
@@ -175,6 +182,12 @@ final class RestoreScenario {
             throw new AssertionError("no election has refused the clone of " + clone);
         }
         clone.restoreMachine(requireNonNull(originals.get(clone)));
+    }
+
+    private boolean hasEntryOfItsEpoch(ClusterNode replica) {
+        JournalSummary journal =
+                JournalSummary.read(replica.getDisk(), cluster.getParameters().logSizes());
+        return journal.getLastEpoch() == journal.highestEpoch();
     }
 
     private Map<ClusterNode, ClusterNode.MachineImage> createImages() {

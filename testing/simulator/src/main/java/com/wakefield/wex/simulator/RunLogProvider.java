@@ -1,5 +1,6 @@
 package com.wakefield.wex.simulator;
 
+import com.wakefield.wex.simulator.cluster.RunLog;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.ILoggerFactory;
@@ -13,7 +14,7 @@ public final class RunLogProvider extends NOP_FallbackServiceProvider {
     private static volatile Consumer<Throwable> failureListener = failure -> {};
 
     /** Passes the exceptions that any thread logs as a warning or an error to {@code listener}. */
-    static void setFailureListener(Consumer<Throwable> listener) {
+    public static void setFailureListener(Consumer<Throwable> listener) {
         failureListener = listener;
     }
 

@@ -1,5 +1,6 @@
 package com.wakefield.wex.simulator;
 
+import com.wakefield.wex.simulator.cluster.RunLog;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;

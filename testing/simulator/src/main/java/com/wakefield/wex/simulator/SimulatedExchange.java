@@ -2,14 +2,18 @@ package com.wakefield.wex.simulator;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.wakefield.wex.config.AccessProtocol;
-import com.wakefield.wex.config.Listing;
-import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.accounts.AccessProtocol;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.market.Listing;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.simulator.cluster.ClusterNode;
+import com.wakefield.wex.simulator.cluster.RunParameters;
+import com.wakefield.wex.simulator.cluster.SimulatedCluster;
+import com.wakefield.wex.simulator.cluster.SupervisedProcess;
 import com.wakefield.wex.testsupport.Simulation;
 import java.time.Duration;
 import java.util.List;
@@ -18,7 +22,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A running cluster with its traders, drop copies and subscribers. Seeded runs and scripted tests both drive one. */
-final class SimulatedExchange implements AutoCloseable {
+public final class SimulatedExchange implements AutoCloseable {
     /** Longer than the idle timeout of a connection followed by the longest reconnection delays. */
     static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(10);
 
@@ -44,7 +48,7 @@ final class SimulatedExchange implements AutoCloseable {
     }
 
     /** Runs traders for the first {@code traderCount} sessions only. */
-    SimulatedExchange(Simulation simulation, RunParameters parameters, int traderCount) {
+    public SimulatedExchange(Simulation simulation, RunParameters parameters, int traderCount) {
         this(new SimulatedCluster(simulation, parameters), traderCount);
     }
 
@@ -71,7 +75,7 @@ final class SimulatedExchange implements AutoCloseable {
         processes.forEach(SupervisedProcess::start);
     }
 
-    SimulatedCluster getCluster() {
+    public SimulatedCluster getCluster() {
         return cluster;
     }
 
@@ -80,11 +84,11 @@ final class SimulatedExchange implements AutoCloseable {
     }
 
     /** Returns the traders and the drop copies. */
-    List<Member> getMembers() {
+    public List<Member> getMembers() {
         return members;
     }
 
-    List<Subscriber> getSubscribers() {
+    public List<Subscriber> getSubscribers() {
         return subscribers;
     }
 
@@ -94,7 +98,7 @@ final class SimulatedExchange implements AutoCloseable {
     }
 
     /** Starts whatever is not running, and waits until every node is ready and every client is current. */
-    void waitUntilRecovered() {
+    public void waitUntilRecovered() {
         processes.forEach(SupervisedProcess::start);
         waitForAll(cluster.getNodes(), ClusterNode::isReady, RECOVERY_TIMEOUT, "ready");
         waitForAll(members, Member::isCaughtUp, RECOVERY_TIMEOUT, "answered and caught up");
@@ -102,7 +106,7 @@ final class SimulatedExchange implements AutoCloseable {
     }
 
     /** Checks progress, now that faults and load have ended, and then every history against the journals. */
-    void verify() {
+    public void verify() {
         waitUntilRecovered();
         for (ClusterNode replica : cluster.getNodes(NodeKind.REPLICA)) {
             replica.runOnNode(node -> ((ReplicaNode) node).validateInvariants());

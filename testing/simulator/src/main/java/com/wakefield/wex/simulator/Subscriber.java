@@ -9,11 +9,16 @@ import com.wakefield.wex.client.feed.Conflation;
 import com.wakefield.wex.client.feed.FeedClient;
 import com.wakefield.wex.client.feed.FeedOptions;
 import com.wakefield.wex.client.feed.FeedTransport;
-import com.wakefield.wex.config.AccessProtocol;
-import com.wakefield.wex.config.Listing;
-import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.accounts.AccessProtocol;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.cluster.Service;
+import com.wakefield.wex.config.market.Listing;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.simulator.cluster.Choices;
+import com.wakefield.wex.simulator.cluster.ExpectedResults;
+import com.wakefield.wex.simulator.cluster.RunLog;
+import com.wakefield.wex.simulator.cluster.SimulatedCluster;
+import com.wakefield.wex.simulator.cluster.SupervisedProcess;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,7 +28,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the production {@link FeedClient} with a random subscription, and records each book that it shows. */
-final class Subscriber extends SupervisedProcess {
+public final class Subscriber extends SupervisedProcess {
     /** The catch-up limit, and as much again for a path with several faults. */
     private static final long MAX_UNMARKED_LAG_NS = SECONDS.toNanos(2);
 
@@ -85,7 +90,7 @@ final class Subscriber extends SupervisedProcess {
     }
 
     @Override
-    void onStart(SimulatedProcess process) {
+    public void onStart(SimulatedProcess process) {
         RandomGenerator random = process.getLoop().getRandom();
         int depth = random.nextBoolean() ? Book.TOP_DEPTH : Book.MAX_DEPTH;
         FeedOptions options = new FeedOptions(

@@ -1,9 +1,9 @@
 package com.wakefield.wex.server;
 
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.node.Node;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.io.IOException;
 import java.nio.file.Path;

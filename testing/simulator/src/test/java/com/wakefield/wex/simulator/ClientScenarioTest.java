@@ -6,7 +6,7 @@ import static com.wakefield.wex.protocol.codec.ReportType.DUPLICATE;
 import static com.wakefield.wex.protocol.codec.ReportType.FILLED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;

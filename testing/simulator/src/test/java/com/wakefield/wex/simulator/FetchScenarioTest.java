@@ -1,6 +1,8 @@
 package com.wakefield.wex.simulator;
 
-import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.simulator.cluster.ClusterNode;
+import com.wakefield.wex.simulator.cluster.RunParameters;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -2,9 +2,11 @@ package com.wakefield.wex.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.protocol.codec.Side;
-import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.simulator.cluster.ClusterNode;
+import com.wakefield.wex.simulator.cluster.RunParameters;
+import com.wakefield.wex.transport.node.Node;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

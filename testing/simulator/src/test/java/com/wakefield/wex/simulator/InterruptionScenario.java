@@ -3,6 +3,8 @@ package com.wakefield.wex.simulator;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.simulator.cluster.RunLog;
+import com.wakefield.wex.simulator.cluster.SupervisedProcess;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;

@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.Side;
-import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.simulator.cluster.ClusterNode;
+import com.wakefield.wex.transport.node.Node;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,6 +2,8 @@ package com.wakefield.wex.simulator;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.wakefield.wex.simulator.cluster.ClusterNode;
+import com.wakefield.wex.simulator.cluster.RunParameters;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

@@ -3,11 +3,14 @@ package com.wakefield.wex.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.partition.ReplicaNode;
+import com.wakefield.wex.simulator.cluster.ClusterNode;
+import com.wakefield.wex.simulator.cluster.SimulatedCluster;
+import com.wakefield.wex.simulator.cluster.SupervisedProcess;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.Simulation;
-import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.node.Node;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;

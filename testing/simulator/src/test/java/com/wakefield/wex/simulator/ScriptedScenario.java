@@ -1,21 +1,28 @@
 package com.wakefield.wex.simulator;
 
+import static java.util.Map.entry;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.config.ClusterSettings;
-import com.wakefield.wex.config.NodeCounts;
-import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.cluster.ClusterSettings;
+import com.wakefield.wex.config.cluster.NodeCounts;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.cluster.SettingsTable;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
-import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.replication.segment.LogSizes;
+import com.wakefield.wex.simulator.cluster.ClusterNode;
+import com.wakefield.wex.simulator.cluster.RunParameters;
+import com.wakefield.wex.simulator.cluster.SimulatedCluster;
+import com.wakefield.wex.simulator.cluster.SupervisedProcess;
 import com.wakefield.wex.testsupport.Simulation;
-import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.node.Node;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 
 /** A cluster with one partition for scripted faults. Every test also ends with the checks of a seeded run. */
@@ -59,25 +66,13 @@ abstract class ScriptedScenario {
 
     static RunParameters createParameters(boolean syncBeforeAck) {
         NodeCounts counts = new NodeCounts(1, 2, 1, List.of(1));
-        ClusterSettings settings = new ClusterSettings(
-                syncBeforeAck,
-                16_000,
-                100_000,
-                ClusterSettings.DEFAULTS.maxOpenOrders(),
-                ClusterSettings.DEFAULTS.maxSweepOrders(),
-                0,
-                0,
-                false,
-                ClusterSettings.DEFAULTS.feedIntervalMs(),
-                ClusterSettings.DEFAULTS.timeZone(),
-                0,
-                ClusterSettings.DEFAULTS.auctionCollarPercent(),
-                ClusterSettings.DEFAULTS.auctionExtensionSeconds(),
-                ClusterSettings.DEFAULTS.luldMeanSeconds(),
-                ClusterSettings.DEFAULTS.luldHoldSeconds(),
-                ClusterSettings.DEFAULTS.luldLimitStateSeconds(),
-                ClusterSettings.DEFAULTS.luldPauseSeconds(),
-                false);
+        ClusterSettings settings = SettingsTable.overrideDefaults(Map.ofEntries(
+                entry("sync_before_ack", syncBeforeAck),
+                entry("snapshot_interval_bytes", 16_000),
+                entry("max_open_orders_per_session", 100_000),
+                entry("reserved_orders", 0),
+                entry("warm_up", false),
+                entry("transit_allowance_ms", 0)));
         LogSizes logSizes = new LogSizes(16_384, RunParameters.MIN_CACHE_LENGTH);
         return new RunParameters(counts, settings, logSizes, 1, 2, 65_536, List.of(), false);
     }

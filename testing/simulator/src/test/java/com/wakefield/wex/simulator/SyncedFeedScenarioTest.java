@@ -3,8 +3,9 @@ package com.wakefield.wex.simulator;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.simulator.cluster.ClusterNode;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -28,7 +28,7 @@ import java.util.stream.Collectors;
 import org.agrona.CloseHelper;
 
 /** Rebuilds a partition's resting orders, with Nassau for the session and Juncture for the messages. */
-final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable {
+public final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable {
     private final Credentials credentials;
     private final ITCH50Parser parser = new ITCH50Parser(createListener(this::applyMessage));
     private final Map<Long, Order> orders = new LinkedHashMap<>();
@@ -46,12 +46,12 @@ final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable 
 
     private record Order(long stock, byte side, long price, long shares) {}
 
-    ItchReader(Credentials credentials) {
+    public ItchReader(Credentials credentials) {
         this.credentials = credentials;
     }
 
     /** Logs in at the next sequence number, replacing any earlier connection. */
-    void logIn(Endpoint endpoint) throws IOException {
+    public void logIn(Endpoint endpoint) throws IOException {
         close();
         SocketChannel channel = SocketChannel.open(new InetSocketAddress(endpoint.host(), endpoint.port()));
         channel.configureBlocking(false);
@@ -65,7 +65,7 @@ final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable 
     }
 
     /** Applies the messages that have arrived. If the connection has ended, logs in to {@code fallback}. */
-    void receiveMessages(Endpoint fallback) throws IOException {
+    public void receiveMessages(Endpoint fallback) throws IOException {
         int length;
         try {
             do {
@@ -81,7 +81,7 @@ final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable 
     }
 
     /** Sends a heartbeat if one is due, without reading. Returns false if the connection has ended. */
-    boolean trySendHeartbeat() {
+    public boolean trySendHeartbeat() {
         try {
             client.keepAlive();
             return true;
@@ -90,41 +90,41 @@ final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable 
         }
     }
 
-    long getNextSequence() {
+    public long getNextSequence() {
         return nextSequence;
     }
 
-    boolean hasSnapshotEnded() {
+    public boolean hasSnapshotEnded() {
         return snapshotEnded;
     }
 
-    boolean hasSessionEnded() {
+    public boolean hasSessionEnded() {
         return sessionEnded;
     }
 
-    boolean wasLoginRejected() {
+    public boolean wasLoginRejected() {
         return loginRejected;
     }
 
-    String getEventCodes() {
+    public String getEventCodes() {
         return eventCodes;
     }
 
     /** Returns the timestamp of the last system event. */
-    long getLastEventTimeNs() {
+    public long getLastEventTimeNs() {
         return lastEventTimeNs;
     }
 
-    Set<Long> getMatchNumbers() {
+    public Set<Long> getMatchNumbers() {
         return matchNumbers;
     }
 
-    List<Long> getBrokenMatchNumbers() {
+    public List<Long> getBrokenMatchNumbers() {
         return brokenMatchNumbers;
     }
 
     /** Returns the trading actions, bands, imbalances, and cross and hidden trades of {@code symbol}. */
-    List<String> listAuctionEvents(String symbol) {
+    public List<String> listAuctionEvents(String symbol) {
         return auctionEvents.stream()
                 .filter(event -> event.startsWith(symbol + " "))
                 .map(event -> event.substring(symbol.length() + 1))
@@ -132,7 +132,7 @@ final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable 
     }
 
     /** Returns the shares at each level, by {@link #formatLevelKey}. */
-    Map<String, Long> getLevelQuantities() {
+    public Map<String, Long> getLevelQuantities() {
         return orders.values().stream()
                 .collect(Collectors.toMap(
                         order -> formatLevelKey(
@@ -141,7 +141,7 @@ final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable 
                         Long::sum));
     }
 
-    static String formatLevelKey(String symbol, Side side, long price) {
+    public static String formatLevelKey(String symbol, Side side, long price) {
         return symbol + " " + side + " " + price;
     }
 
@@ -173,7 +173,7 @@ final class ItchReader implements SoupBinTCPClientStatusListener, AutoCloseable 
         CloseHelper.close(client);
     }
 
-    void onMessage(ByteBuffer message) throws IOException {
+    public void onMessage(ByteBuffer message) throws IOException {
         // Juncture does not know GLIMPSE's end of snapshot.
         if (message.get(message.position()) == 'G') {
             nextSequence = Long.parseLong(

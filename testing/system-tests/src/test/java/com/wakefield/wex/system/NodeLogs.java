@@ -3,7 +3,7 @@ package com.wakefield.wex.system;
 import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.joining;
 
-import com.wakefield.wex.config.TextFiles;
+import com.wakefield.wex.config.text.TextFiles;
 import java.io.IOException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -16,7 +16,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Merges the ends of the nodes' logs by time, so that output whose start is truncated still has the latest events. */
-final class NodeLogs extends SimpleFileVisitor<Path> {
+public final class NodeLogs extends SimpleFileVisitor<Path> {
     private static final int LINES_PER_LOG = 15;
     private static final Pattern LOG_LINE = Pattern.compile("([\\d-]+T([\\d:.]+))\\S* (.*)");
 
@@ -27,7 +27,7 @@ final class NodeLogs extends SimpleFileVisitor<Path> {
     private NodeLogs() {}
 
     /** Returns the last lines of each node's log, for all cluster directories under {@code directory}. */
-    static String mergeTails(Path directory) throws IOException {
+    public static String mergeTails(Path directory) throws IOException {
         NodeLogs logs = new NodeLogs();
         Files.walkFileTree(directory, logs);
         return logs.lines.stream()

@@ -11,11 +11,11 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 
 /** Programs that Maven cannot fetch. .ci/run installs all that tests use. */
-final class Programs {
+public final class Programs {
     private Programs() {}
 
     /** Returns the executable called {@code name} on PATH, or skips the test if there is none. */
-    static Path findOrSkip(String name) {
+    public static Path findOrSkip(String name) {
         return Stream.of(System.getenv("PATH").split(File.pathSeparator))
                 .map(directory -> Path.of(directory, name))
                 .filter(Files::isExecutable)
@@ -24,7 +24,7 @@ final class Programs {
     }
 
     /** Runs a command that must succeed, and returns its output. */
-    static String runCommand(ProcessBuilder builder) throws IOException {
+    public static String runCommand(ProcessBuilder builder) throws IOException {
         Process process = builder.redirectErrorStream(true).start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         assertThat(process.onExit().join().exitValue())

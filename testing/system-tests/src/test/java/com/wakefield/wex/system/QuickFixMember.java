@@ -2,8 +2,8 @@ package com.wakefield.wex.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.wakefield.wex.config.Account;
-import com.wakefield.wex.config.TextFiles;
+import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.config.text.TextFiles;
 import com.wakefield.wex.fix.message.FixReason;
 import com.wakefield.wex.fix.message.WexTags;
 import com.wakefield.wex.transport.Endpoint;
@@ -44,8 +44,8 @@ import quickfix.fix44.NewOrderSingle;
 import quickfix.fix44.OrderCancelRequest;
 
 /** An unmodified QuickFIX/J initiator with the sample configuration of the documentation. */
-final class QuickFixMember extends ApplicationAdapter implements AutoCloseable {
-    static final String BUSY_CODE = Short.toString(FixReason.BUSY.getCode());
+public final class QuickFixMember extends ApplicationAdapter implements AutoCloseable {
+    public static final String BUSY_CODE = Short.toString(FixReason.BUSY.getCode());
 
     private static final int MAX_ATTEMPT_COUNT = 50;
     private static final Path SAMPLE_DIRECTORY = Path.of("../../docs/fix");
@@ -57,7 +57,7 @@ final class QuickFixMember extends ApplicationAdapter implements AutoCloseable {
     private final Session session;
 
     /** Logs on. {@code extraSettings} are lines that override the sample. */
-    QuickFixMember(Path directory, Account account, List<Endpoint> endpoints, String... extraSettings)
+    public QuickFixMember(Path directory, Account account, List<Endpoint> endpoints, String... extraSettings)
             throws ConfigError {
         this(directory, account, endpoints, List.of(extraSettings));
         WexProcess.waitUntil("logon of " + account.credentials(), session::isLoggedOn);
@@ -91,31 +91,31 @@ final class QuickFixMember extends ApplicationAdapter implements AutoCloseable {
     }
 
     /** Like the constructor, but does not wait for the Logon. */
-    static QuickFixMember startEngine(
+    public static QuickFixMember startEngine(
             Path directory, Account account, List<Endpoint> endpoints, String... extraSettings) throws ConfigError {
         return new QuickFixMember(directory, account, endpoints, List.of(extraSettings));
     }
 
-    boolean isLoggedOn() {
+    public boolean isLoggedOn() {
         return session.isLoggedOn();
     }
 
     /** Valid until the first Logon succeeds. */
-    int getSentLogonCount() {
+    public int getSentLogonCount() {
         return session.getExpectedSenderNum() - 1;
     }
 
     /** Adds {@code fields}, by tag, to each later order. */
-    void addOrderFields(Map<Integer, String> fields) {
+    public void addOrderFields(Map<Integer, String> fields) {
         orderFields.putAll(fields);
     }
 
-    List<Message> getReports() {
+    public List<Message> getReports() {
         return reports;
     }
 
     /** Sends a limit order for ACME at $10. While disconnected, the engine stores it for a resend. */
-    void sendOrder(String clOrdId, char side, int quantity) {
+    public void sendOrder(String clOrdId, char side, int quantity) {
         NewOrderSingle order = new NewOrderSingle(
                 new ClOrdID(clOrdId), new Side(side), new TransactTime(), new OrdType(OrdType.LIMIT));
         order.set(new Symbol("ACME"));
@@ -126,7 +126,7 @@ final class QuickFixMember extends ApplicationAdapter implements AutoCloseable {
     }
 
     /** Stores a cancel under the next MsgSeqNum without sending it, so that the next message reveals a gap. */
-    void storeUnsentCancel(String clOrdId, String origClOrdId) throws IOException {
+    public void storeUnsentCancel(String clOrdId, String origClOrdId) throws IOException {
         OrderCancelRequest cancel = new OrderCancelRequest(
                 new OrigClOrdID(origClOrdId), new ClOrdID(clOrdId), new Side(Side.BUY), new TransactTime());
         cancel.set(new Symbol("ACME"));
@@ -139,7 +139,7 @@ final class QuickFixMember extends ApplicationAdapter implements AutoCloseable {
         session.setNextSenderMsgSeqNum(seqNum + 1);
     }
 
-    void logOut() {
+    public void logOut() {
         session.logout();
         WexProcess.waitUntil("the disconnection", () -> !session.hasResponder());
     }
@@ -148,7 +148,7 @@ final class QuickFixMember extends ApplicationAdapter implements AutoCloseable {
      * Sends an order until its answer is not busy, as it may be on a loaded machine. Each attempt adds a number to
      * {@code clOrdIdPrefix}, and the busy replies are discarded. Returns the last ClOrdID.
      */
-    String sendOrderUntilNotBusy(String clOrdIdPrefix, char side, int quantity) {
+    public String sendOrderUntilNotBusy(String clOrdIdPrefix, char side, int quantity) {
         for (int attempt = 1; attempt <= MAX_ATTEMPT_COUNT; attempt++) {
             String clOrdId = clOrdIdPrefix + "/" + attempt;
             Predicate<Message> isAnswer = report -> hasValue(report, ClOrdID.FIELD, clOrdId);
@@ -163,7 +163,7 @@ final class QuickFixMember extends ApplicationAdapter implements AutoCloseable {
     }
 
     /** Returns field {@code tag} of each execution report of {@code execType}, in the order of delivery. */
-    List<String> listValues(char execType, int tag) {
+    public List<String> listValues(char execType, int tag) {
         return reports.stream()
                 .filter(report -> hasValue(report, ExecType.FIELD, String.valueOf(execType)))
                 .map(report -> report.getOptionalString(tag).orElseThrow())
@@ -171,7 +171,7 @@ final class QuickFixMember extends ApplicationAdapter implements AutoCloseable {
     }
 
     /** Returns the Rejects in either direction, and the Logons that reset the sequence numbers. */
-    List<Message> getRejectsAndResets() {
+    public List<Message> getRejectsAndResets() {
         return rejectsAndResets;
     }
 

@@ -11,7 +11,8 @@ class ReleaseVersionIT extends SystemTestBase {
     void shouldShowTheBuildsVersionForTheCommandAndEachNode() {
         createCluster("");
 
-        assertThat(Release.VERSION).matches("\\d+\\.\\d+\\.\\d+");
+        // Maven would keep a member's library of the first three releases, which all had this version.
+        assertThat(Release.VERSION).matches("\\d+\\.\\d+\\.\\d+").isNotEqualTo("0.1.0");
         assertThat(runWex("--version")).contains("wex " + Release.VERSION);
         assertThat(findNodes(node -> true)).isNotEmpty().allMatch(hasField("release", Release.VERSION));
     }

@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigStore;
-import com.wakefield.wex.config.TextFiles;
+import com.wakefield.wex.config.text.TextFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -27,15 +27,15 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs wex in a temporary directory, whose cluster directory is called D. A failed test's files are kept. */
-abstract class SystemTestBase {
-    static final String SMALL_CLUSTER =
+public abstract class SystemTestBase {
+    public static final String SMALL_CLUSTER =
             "--partitions 2 --gateways 2 --fix-shards 0 --publishers 1 --relays 1 --sessions 20";
-    static final String TINY_CLUSTER =
+    public static final String TINY_CLUSTER =
             "--partitions 1 --gateways 1 --fix-shards 0 --publishers 1 --relays 1 --sessions 4 --set reserved_orders=1000";
-    static final String MINIMAL_CLUSTER = "--partitions 1 --gateways 1 --fix-shards 0 --publishers 0 --relays 0";
+    public static final String MINIMAL_CLUSTER = "--partitions 1 --gateways 1 --fix-shards 0 --publishers 0 --relays 0";
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-    Path workingDirectory;
+    public Path workingDirectory;
 
     @RegisterExtension
     private final FailureDiagnostics diagnostics = new FailureDiagnostics(this::collectDiagnostics);
@@ -53,19 +53,19 @@ abstract class SystemTestBase {
     }
 
     /** Returns the first of 99 ports that are reserved until the test ends. */
-    int reservePorts() {
+    public int reservePorts() {
         PortBlock block = PortBlock.reserve();
         portBlocks.add(block);
         return block.getBasePort();
     }
 
     /** Returns a --base-port option with reserved ports. */
-    String allocatePorts() {
+    public String allocatePorts() {
         return " --base-port " + reservePorts();
     }
 
     /** Creates and starts a cluster in D on free ports. {@code options} add to or replace those of the minimal one. */
-    void createCluster(String options) {
+    public void createCluster(String options) {
         String defaults = Stream.of(MINIMAL_CLUSTER.split(" (?=--)"))
                 .filter(option -> !options.contains(option.split(" ")[0]))
                 .collect(Collectors.joining(" "));
@@ -73,20 +73,20 @@ abstract class SystemTestBase {
     }
 
     /** Writes the files of a small cluster in D on three loopback addresses, without starting it. */
-    void planCluster(String options) {
+    public void planCluster(String options) {
         TextFiles.write(workingDirectory.resolve("hosts.txt"), "127.0.0.1\n127.0.0.2\n127.0.0.3\n");
         runWex("cluster plan --dir D --hosts hosts.txt --sessions 4 --set reserved_orders=1000 " + options
                 + allocatePorts());
     }
 
-    WexProcess startWex(String commandLine) {
+    public WexProcess startWex(String commandLine) {
         WexProcess process = new WexProcess(workingDirectory, commandLine);
         processes.add(process);
         return process;
     }
 
     /** Runs a command that must succeed, and returns its standard output. */
-    String runWex(String commandLine) {
+    public String runWex(String commandLine) {
         return startWex(commandLine).expectSuccess().readOutput();
     }
 
@@ -94,7 +94,7 @@ abstract class SystemTestBase {
      * Returns the order ID in the first line of {@code output}. An attempt that got BUSY may have used up an earlier
      * one.
      */
-    static long parseOrderId(String output) {
+    public static long parseOrderId(String output) {
         Matcher field = Pattern.compile(" order_id=(\\d+) ").matcher(output);
         assertThat(field.find()).as(output).isTrue();
         return Long.parseLong(field.group(1));
@@ -109,31 +109,31 @@ abstract class SystemTestBase {
     }
 
     /** Runs a {@code wex order enter} that must be its session's first of the day. */
-    void enterFirstOrder(String commandLine) {
+    public void enterFirstOrder(String commandLine) {
         WexProcess order = startWex(commandLine).expectSuccess();
         assertThat(order.readOutput()).startsWith("accepted ");
         assertThat(parseOrderId(order.readOutput())).isBetween(1L, 1 + countRetries(order));
     }
 
     /** Returns the lines of {@code wex order reports}, without the BUSY replies that a pause of this machine causes. */
-    static List<String> listEvents(String output) {
+    public static List<String> listEvents(String output) {
         return output.lines().filter(line -> !line.startsWith("busy ")).toList();
     }
 
     /** Starts {@code wex load} with {@code options}, and returns once it sends orders. */
-    WexProcess startLoad(String outputDirectory, String options) {
+    public WexProcess startLoad(String outputDirectory, String options) {
         WexProcess load = startWex("load --no-warm-up --output " + outputDirectory + " " + options);
         load.waitWhileRunning(() -> Files.exists(workingDirectory.resolve(outputDirectory + "/run.json")));
         return load;
     }
 
     /** Copies the files of D that another machine needs. */
-    void copyClusterDirectory(String name) throws IOException {
+    public void copyClusterDirectory(String name) throws IOException {
         new ConfigStore(workingDirectory.resolve("D")).loadVersion().files().write(workingDirectory.resolve(name));
         Files.copy(workingDirectory.resolve("D/cluster.secret"), workingDirectory.resolve(name + "/cluster.secret"));
     }
 
-    List<JsonNode> findNodes(Predicate<JsonNode> filter) {
+    public List<JsonNode> findNodes(Predicate<JsonNode> filter) {
         return parseJson(runWex("cluster status --dir D --json"))
                 .get("nodes")
                 .valueStream()
@@ -142,38 +142,38 @@ abstract class SystemTestBase {
     }
 
     /** Polls the status until {@code count} nodes match. One reading may miss a slow node or fall into an election. */
-    List<JsonNode> waitForNodes(int count, Predicate<JsonNode> filter) {
+    public List<JsonNode> waitForNodes(int count, Predicate<JsonNode> filter) {
         return WexProcess.waitForValue(
                 count + " matching nodes", () -> findNodes(filter), nodes -> nodes.size() == count);
     }
 
     /** Returns the primary of partition 0. */
-    JsonNode waitForPrimary() {
+    public JsonNode waitForPrimary() {
         return waitForNodes(1, hasField("partition", 0).and(hasField("role", "primary")))
                 .get(0);
     }
 
-    List<Long> findPids() {
+    public List<Long> findPids() {
         return findNodes(node -> node.has("pid")).stream()
                 .map(node -> node.get("pid").asLong())
                 .toList();
     }
 
-    ClusterConfig loadClusterConfig() {
+    public ClusterConfig loadClusterConfig() {
         return ClusterDirectory.load(workingDirectory.resolve("D"));
     }
 
     /** Kills {@code node} and deletes its data, like the loss of its machine. */
-    void destroyNode(JsonNode node) {
+    public void destroyNode(JsonNode node) {
         killNodes(List.of(node));
         IoUtil.delete(workingDirectory.resolve(node.get("data_dir").asText()).toFile(), false);
     }
 
-    static Predicate<JsonNode> hasField(String key, Object value) {
+    public static Predicate<JsonNode> hasField(String key, Object value) {
         return node -> node.path(key).asText().equals(value.toString());
     }
 
-    void killNodes(List<JsonNode> nodes) {
+    public void killNodes(List<JsonNode> nodes) {
         nodes.forEach(
                 node -> ProcessHandle.of(node.get("pid").asLong()).orElseThrow().destroyForcibly());
         List<JsonNode> pids = nodes.stream().map(node -> node.get("pid")).toList();
@@ -183,12 +183,12 @@ abstract class SystemTestBase {
     }
 
     /** Sends the signal {@code name}, such as STOP or CONT, for which Java has no API. */
-    static void sendSignal(String name, List<JsonNode> nodes) throws IOException {
+    public static void sendSignal(String name, List<JsonNode> nodes) throws IOException {
         String pids = nodes.stream().map(node -> " " + node.get("pid").asLong()).collect(Collectors.joining());
         Programs.runCommand(new ProcessBuilder("sh", "-c", "kill -" + name + pids));
     }
 
-    static JsonNode parseJson(String text) {
+    public static JsonNode parseJson(String text) {
         try {
             return new ObjectMapper().readTree(text);
         } catch (JsonProcessingException e) {

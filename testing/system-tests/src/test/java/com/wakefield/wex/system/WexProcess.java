@@ -3,7 +3,7 @@ package com.wakefield.wex.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.wakefield.wex.config.TextFiles;
+import com.wakefield.wex.config.text.TextFiles;
 import com.wakefield.wex.launcher.Launcher;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,9 +15,12 @@ import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 
 /** One run of the wex command, with its output in files of its working directory. */
-final class WexProcess {
+public final class WexProcess {
     /** Several short-lived clusters share the machine, so a quick start matters more than latency. */
-    static final String JAVA_OPTIONS = "-Dwex.spin.us=0 -XX:TieredStopAtLevel=1 -XX:-AlwaysPreTouch";
+    public static final String JAVA_OPTIONS = "-Dwex.spin.us=0 -XX:TieredStopAtLevel=1 -XX:-AlwaysPreTouch";
+
+    /** ./verify sets this to the options that map its archive of the installation's classes. */
+    private static final String CLASS_SHARING_OPTIONS = System.getenv().getOrDefault("WEX_CLASS_SHARING_OPTS", "");
 
     private static final Duration TIMEOUT = Duration.ofMinutes(10);
 
@@ -31,7 +34,7 @@ final class WexProcess {
         this(workingDirectory, commandLine, Map.of());
     }
 
-    WexProcess(Path workingDirectory, String commandLine, Map<String, String> environment) {
+    public WexProcess(Path workingDirectory, String commandLine, Map<String, String> environment) {
         this.commandLine = commandLine;
         try {
             outputFile = Files.createTempFile(workingDirectory, "wex", ".out");
@@ -40,7 +43,7 @@ final class WexProcess {
                     .directory(workingDirectory.toFile())
                     .redirectOutput(outputFile.toFile())
                     .redirectError(errorFile.toFile());
-            builder.environment().put("WEX_JAVA_OPTS", JAVA_OPTIONS);
+            builder.environment().put("WEX_JAVA_OPTS", JAVA_OPTIONS + " " + CLASS_SHARING_OPTIONS);
             builder.environment().putAll(environment);
             process = builder.start();
         } catch (IOException e) {
@@ -48,46 +51,46 @@ final class WexProcess {
         }
     }
 
-    static void waitUntil(String description, Callable<Boolean> condition) {
+    public static void waitUntil(String description, Callable<Boolean> condition) {
         waitForValue(description, condition, Boolean::booleanValue);
     }
 
     /** Returns the first value of {@code supplier} that meets {@code condition}. */
-    static <T> T waitForValue(String description, Callable<T> supplier, Predicate<T> condition) {
+    public static <T> T waitForValue(String description, Callable<T> supplier, Predicate<T> condition) {
         return await(description).atMost(TIMEOUT).dontCatchUncaughtExceptions().until(supplier, condition);
     }
 
-    WexProcess expectSuccess() {
+    public WexProcess expectSuccess() {
         assertThat(waitForExit()).as(this::toString).isZero();
         return this;
     }
 
-    WexProcess expectFailure(String... expectedErrors) {
+    public WexProcess expectFailure(String... expectedErrors) {
         assertThat(waitForExit()).as(this::toString).isNotZero();
         assertThat(readErrors()).contains(expectedErrors);
         return this;
     }
 
     /** Waits for {@code condition}, and fails if the process ends first. */
-    void waitWhileRunning(Callable<Boolean> condition) {
+    public void waitWhileRunning(Callable<Boolean> condition) {
         waitUntil("progress of wex " + commandLine, () -> !process.isAlive() || condition.call());
         assertThat(process.isAlive()).as(this::toString).isTrue();
     }
 
-    int waitForExit() {
+    public int waitForExit() {
         waitUntil("exit of wex " + commandLine, () -> !process.isAlive());
         return process.exitValue();
     }
 
-    ProcessHandle getHandle() {
+    public ProcessHandle getHandle() {
         return process.toHandle();
     }
 
-    String readOutput() {
+    public String readOutput() {
         return TextFiles.read(outputFile);
     }
 
-    String readErrors() {
+    public String readErrors() {
         return TextFiles.read(errorFile);
     }
 

@@ -1,7 +1,7 @@
 package com.wakefield.wex.testsupport;
 
-import com.wakefield.wex.transport.MetricSink;
-import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.metrics.MetricSink;
+import com.wakefield.wex.transport.node.Node;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;

@@ -1,8 +1,8 @@
 package com.wakefield.wex.testsupport;
 
-import com.wakefield.wex.transport.Disk;
-import com.wakefield.wex.transport.DiskFile;
-import com.wakefield.wex.transport.DiskTree;
+import com.wakefield.wex.transport.disk.Disk;
+import com.wakefield.wex.transport.disk.DiskFile;
+import com.wakefield.wex.transport.disk.DiskTree;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

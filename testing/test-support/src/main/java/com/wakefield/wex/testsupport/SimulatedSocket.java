@@ -108,6 +108,11 @@ final class SimulatedSocket implements Socket, SimulatedChannel {
     }
 
     @Override
+    public int countUnreadBytes() {
+        return input.getReadableLength();
+    }
+
+    @Override
     public boolean isConnecting() {
         return !established && failure == null;
     }

@@ -3,8 +3,10 @@ package com.wakefield.wex.testsupport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.transport.ArrivalEstimator;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Socket;
+import com.wakefield.wex.transport.timing.ArrivalEstimator;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import org.junit.jupiter.api.Test;
@@ -124,6 +126,41 @@ class ArrivalEstimatorTest {
         assertThat(readAndGetWaitMs(2_896, false)).isZero();
     }
 
+    @Test
+    void shouldDateTheInputOfASocketThatIsNeverEmptyByItsUnreadLength() {
+        simulation.runFor(Duration.ofMillis(50));
+        for (int count = 0; count < 20; count++) {
+            readLeavingUnread(2 * 4_096);
+        }
+
+        assertThat(getQueueWaitMs()).isEqualTo(3);
+    }
+
+    /** More input then waits at the sender, for this node. */
+    @Test
+    void shouldIgnoreTheUnreadLengthOfAReceiveBufferThatMayHaveBeenFull() {
+        simulation.runFor(Duration.ofMillis(50));
+        readLeavingUnread(8 * 4_096);
+        for (int blockCount = 7; blockCount > -13; blockCount--) {
+            readLeavingUnread(Math.max(1, blockCount) * 4_096);
+        }
+
+        assertThat(getQueueWaitMs()).isEqualTo(20);
+    }
+
+    private void readLeavingUnread(int unreadLength) {
+        process.execute(() -> {
+            estimator.onRead(4_096, true);
+            estimator.onReadEnd(new BackloggedSocket(unreadLength));
+            waitNs = loop.getNowNs() - estimator.getQueueStartNs();
+        });
+        simulation.runFor(Duration.ofMillis(1));
+    }
+
+    private long getQueueWaitMs() {
+        return Math.round((double) waitNs / MILLISECONDS.toNanos(1));
+    }
+
     private void emptyFullBuffer(int readIntervalUs, int gapUs) {
         for (int count = 0; count < 30; count++) {
             readAndRun(4_096, true, readIntervalUs);
@@ -153,5 +190,31 @@ class ArrivalEstimatorTest {
             waitNs = loop.getNowNs() - estimator.getArrivalNs();
         });
         simulation.runFor(Duration.of(durationUs, ChronoUnit.MICROS));
+    }
+
+    private record BackloggedSocket(int unreadLength) implements Socket {
+        @Override
+        public int countUnreadBytes() {
+            return unreadLength;
+        }
+
+        @Override
+        public void setHandler(Handler handler) {}
+
+        @Override
+        public void setInterest(boolean readable, boolean writable) {}
+
+        @Override
+        public int read(ByteBuffer destination) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public int write(ByteBuffer source) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void close() {}
     }
 }

@@ -2,7 +2,7 @@ package com.wakefield.wex.testsupport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.transport.ClientDrain;
+import com.wakefield.wex.transport.node.ClientDrain;
 import java.time.Duration;
 import java.util.Set;
 import java.util.TreeSet;

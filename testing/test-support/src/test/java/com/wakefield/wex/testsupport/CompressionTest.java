@@ -48,6 +48,35 @@ class CompressionTest {
     }
 
     @ParameterizedTest
+    @CsvSource({
+        "true, 500, 1000000, false",
+        "true, 100, 1000000, true",
+        "false, 500, 1000000, true",
+        "true, 500, 10, true"
+    })
+    void shouldSkipOptionalCompressionOnlyInALateLoopWithSpareBandwidth(
+            boolean isOptional, int workUs, int socketBufferBytes, boolean expectsCompression) {
+        simulation.getNetwork().setSocketBufferBytes(socketBufferBytes);
+        if (isOptional) {
+            client.connection.makeCompressionOptional();
+        }
+        client.sendText("longer than the smaller socket buffer");
+        client.connection.flush();
+        long startOffset = client.connection.getOutputEndOffset();
+
+        clientProcess.execute(() -> {
+            clientProcess.chargeCpuTime(workUs * 1_000L);
+            IntStream.range(0, 2_000).forEach(index -> client.sendText("the report of order " + index));
+        });
+        simulation.runFor(Duration.ofMillis(1));
+        clientProcess.execute(() -> clientProcess.chargeCpuTime(workUs * 1_000L));
+        simulation.runFor(Duration.ofMillis(5));
+
+        assertThat(client.connection.getOutputEndOffset() - startOffset < 2_000 * 20)
+                .isEqualTo(expectsCompression);
+    }
+
+    @ParameterizedTest
     @CsvSource({"1000, 65536", "65536, 3000", "1000000, 1000000"})
     void shouldDeliverFramesOfAnyLengthAndEntropyInOrder(int maxReadBytes, int socketBufferBytes) {
         simulation.getNetwork().setMaxReadBytes(maxReadBytes);

@@ -3,11 +3,11 @@ package com.wakefield.wex.testsupport;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.wakefield.wex.transport.Disk;
-import com.wakefield.wex.transport.DiskFile;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.IoScheduler;
 import com.wakefield.wex.transport.Worker;
+import com.wakefield.wex.transport.disk.Disk;
+import com.wakefield.wex.transport.disk.DiskFile;
+import com.wakefield.wex.transport.disk.IoScheduler;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;

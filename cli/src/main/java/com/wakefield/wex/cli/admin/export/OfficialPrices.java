@@ -1,6 +1,6 @@
 package com.wakefield.wex.cli.admin.export;
 
-import com.wakefield.wex.config.CsvWriter;
+import com.wakefield.wex.config.csv.CsvWriter;
 import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
 import com.wakefield.wex.protocol.Symbols;
 import java.nio.file.Path;

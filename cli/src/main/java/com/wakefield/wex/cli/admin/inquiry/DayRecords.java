@@ -3,7 +3,7 @@ package com.wakefield.wex.cli.admin.inquiry;
 import com.wakefield.wex.admin.inquiry.OrderEvents;
 import com.wakefield.wex.admin.inquiry.OrderQuery;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.protocol.ReportListener;
 import java.util.List;
 

@@ -3,8 +3,8 @@ package com.wakefield.wex.cli.admin.inquiry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.wakefield.wex.cli.output.Timestamps;
-import com.wakefield.wex.config.CsvWriter;
 import com.wakefield.wex.config.csv.AttributeColumns;
+import com.wakefield.wex.config.csv.CsvWriter;
 import com.wakefield.wex.protocol.attribute.AttributeDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;

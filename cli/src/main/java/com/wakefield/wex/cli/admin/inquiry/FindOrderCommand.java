@@ -139,7 +139,7 @@ public final class FindOrderCommand extends InquiryCommand {
     }
 
     private void printEvents(List<OrderEvent> events) {
-        RowPrinter<OrderEvent> printer = new RowPrinter<>(List.of(FIELD_NAMES), FindOrderCommand::listValues);
+        RowPrinter<OrderEvent> printer = new RowPrinter<>(List.of(FIELD_NAMES), FindOrderCommand::writeCells);
         if (json) {
             printer.printJson("events", events);
         } else {
@@ -147,28 +147,22 @@ public final class FindOrderCommand extends InquiryCommand {
         }
     }
 
-    private static Object[] listValues(OrderEvent event) {
-        return new Object[] {
-            Timestamps.format(event.timeNs()),
-            event.session(),
-            event.request(),
-            event.report(),
-            event.reason(),
-            omitZero(event.orderId()),
-            omitZero(event.firstOrderId()),
-            event.clOrdId(),
-            event.origClOrdId(),
-            Symbols.decode(event.symbol()),
-            event.side(),
-            event.quantity(),
-            event.price() == 0 ? "" : Prices.format(event.price()),
-            event.leavesQuantity(),
-            omitZero(event.exchangeOrderId()),
-            omitZero(event.matchId())
-        };
-    }
-
-    private static Object omitZero(long id) {
-        return id == 0 ? "" : id;
+    private static void writeCells(OrderEvent event, RowPrinter.Cells cells) {
+        cells.addText(Timestamps.format(event.timeNs()))
+                .addNumber(event.session())
+                .addText(event.request())
+                .addText(event.report())
+                .addText(event.reason())
+                .addId(event.orderId())
+                .addId(event.firstOrderId())
+                .addText(event.clOrdId())
+                .addText(event.origClOrdId())
+                .addText(Symbols.decode(event.symbol()))
+                .addText(event.side())
+                .addNumber(event.quantity())
+                .addText(event.price() == 0 ? "" : Prices.format(event.price()))
+                .addNumber(event.leavesQuantity())
+                .addId(event.exchangeOrderId())
+                .addId(event.matchId());
     }
 }

@@ -1,13 +1,11 @@
 package com.wakefield.wex.cli.admin.inquiry;
 
 import com.wakefield.wex.admin.OperationException;
-import com.wakefield.wex.cli.admin.AdminClient;
+import com.wakefield.wex.cli.admin.client.AdminClient;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.fix.inquiry.FixInquiryService;
 import com.wakefield.wex.protocol.codec.Side;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -66,11 +64,9 @@ final class OpenOrderScan {
         return shardFailures;
     }
 
-    private List<Row> completeRows(List<Row> sessionRows) {
-        Row[] sorted = sessionRows.toArray(Row[]::new);
-        Arrays.parallelSort(sorted, Comparator.comparingLong(Row::firstOrderId));
-        List<Row> rows = Arrays.asList(sorted);
-        sessions.findFixShard(sorted[0].session).ifPresent(shard -> addClOrdIds(shard, rows));
+    private List<Row> completeRows(List<Row> rows) {
+        rows.sort((first, second) -> Long.compare(first.firstOrderId, second.firstOrderId));
+        sessions.findFixShard(rows.get(0).session).ifPresent(shard -> addClOrdIds(shard, rows));
         return rows;
     }
 

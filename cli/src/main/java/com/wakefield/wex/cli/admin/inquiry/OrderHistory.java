@@ -5,7 +5,7 @@ import com.wakefield.wex.admin.inquiry.OrderEvent;
 import com.wakefield.wex.admin.inquiry.OrderEvents;
 import com.wakefield.wex.admin.inquiry.OrderQuery;
 import com.wakefield.wex.cli.output.Timestamps;
-import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeConfig;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

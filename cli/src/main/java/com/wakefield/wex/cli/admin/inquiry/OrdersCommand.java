@@ -1,8 +1,8 @@
 package com.wakefield.wex.cli.admin.inquiry;
 
-import com.wakefield.wex.cli.admin.AdminClient;
-import com.wakefield.wex.cli.admin.AdminSubcommand;
-import com.wakefield.wex.cli.admin.SymbolScope;
+import com.wakefield.wex.cli.admin.client.AdminClient;
+import com.wakefield.wex.cli.admin.options.AdminSubcommand;
+import com.wakefield.wex.cli.admin.options.SymbolScope;
 import com.wakefield.wex.cli.output.RowPrinter;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.protocol.Prices;
@@ -54,7 +54,7 @@ public final class OrdersCommand extends AdminSubcommand {
                 ? List.of()
                 : scan.readOrders(partitions, selectedSessions, symbol == null ? Symbols.ALL : Symbols.encode(symbol));
         RowPrinter<OpenOrderScan.Row> printer =
-                new RowPrinter<>(List.of(FIELD_NAMES), row -> listValues(row, sessions));
+                new RowPrinter<>(List.of(FIELD_NAMES), (row, cells) -> writeCells(row, sessions, cells));
         if (json) {
             printer.printJson("orders", orders);
         } else {
@@ -63,18 +63,16 @@ public final class OrdersCommand extends AdminSubcommand {
         scan.getShardFailures().forEach(failure -> printProgress("warning: ClOrdIDs are missing, because " + failure));
     }
 
-    private static Object[] listValues(OpenOrderScan.Row row, TradingSessions sessions) {
-        return new Object[] {
-            sessions.getMember(row.session()),
-            row.session(),
-            Symbols.decode(row.symbol()),
-            row.side() == Side.BUY ? "buy" : "sell",
-            row.price() == 0 ? "" : Prices.format(row.price()),
-            row.leavesQuantity(),
-            row.exchangeOrderId(),
-            row.orderId(),
-            row.firstOrderId(),
-            row.clOrdId()
-        };
+    private static void writeCells(OpenOrderScan.Row row, TradingSessions sessions, RowPrinter.Cells cells) {
+        cells.addText(sessions.getMember(row.session()))
+                .addNumber(row.session())
+                .addText(Symbols.decode(row.symbol()))
+                .addText(row.side() == Side.BUY ? "buy" : "sell")
+                .addText(row.price() == 0 ? "" : Prices.format(row.price()))
+                .addNumber(row.leavesQuantity())
+                .addNumber(row.exchangeOrderId())
+                .addNumber(row.orderId())
+                .addNumber(row.firstOrderId())
+                .addText(row.clOrdId());
     }
 }

@@ -3,10 +3,10 @@ package com.wakefield.wex.cli.admin.inquiry;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.admin.OperationException;
-import com.wakefield.wex.cli.admin.NodeReplies;
+import com.wakefield.wex.cli.admin.client.NodeReplies;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.OpenOrderDecoder;

@@ -1,9 +1,9 @@
 package com.wakefield.wex.cli.admin.inquiry;
 
-import com.wakefield.wex.config.AccessProtocol;
-import com.wakefield.wex.config.Account;
-import com.wakefield.wex.config.Accounts;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.accounts.AccessProtocol;
+import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.config.accounts.Accounts;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

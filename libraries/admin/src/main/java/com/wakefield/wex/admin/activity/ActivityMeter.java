@@ -3,7 +3,7 @@ package com.wakefield.wex.admin.activity;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.protocol.Symbols;
-import com.wakefield.wex.transport.MetricSink;
+import com.wakefield.wex.transport.metrics.MetricSink;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

@@ -1,15 +1,15 @@
 package com.wakefield.wex.admin.site;
 
 import com.wakefield.wex.config.ClusterDirectory;
-import com.wakefield.wex.config.ClusterFile;
 import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.ConfigOrdinal;
 import com.wakefield.wex.config.ConfigVersion;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeCounts;
-import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.config.NodePlanner;
 import com.wakefield.wex.config.SiteFile;
+import com.wakefield.wex.config.cluster.ClusterFile;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeCounts;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.cluster.NodePlanner;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +46,7 @@ public final class SiteConfigs {
     }
 
     /** Returns what {@code own} must become now that the other site has {@code otherFiles}, if it must change. */
-    static Optional<ConfigFiles> deriveNextFiles(ConfigVersion own, ConfigFiles otherFiles) {
+    public static Optional<ConfigFiles> deriveNextFiles(ConfigVersion own, ConfigFiles otherFiles) {
         SiteFile site = own.site().orElse(null);
         SiteFile other = SiteFile.find(otherFiles).orElse(null);
         if (site == null || other == null || other.role() == SiteFile.Role.STANDBY) {
@@ -67,7 +67,7 @@ public final class SiteConfigs {
     }
 
     /** Returns nothing if {@code own} is fenced already. */
-    static Optional<ConfigFiles> deriveFencedFiles(ConfigVersion own) {
+    public static Optional<ConfigFiles> deriveFencedFiles(ConfigVersion own) {
         return own.site()
                 .filter(site -> site.role() != SiteFile.Role.FENCED)
                 .map(site -> replaceSite(own.files(), site.withRole(SiteFile.Role.FENCED), own.getRevision() + 1));

@@ -2,8 +2,8 @@ package com.wakefield.wex.admin.site;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.wakefield.wex.config.Secrets;
 import com.wakefield.wex.config.SiteFile;
+import com.wakefield.wex.config.accounts.Secrets;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.SiteTokenDecoder;
 import com.wakefield.wex.protocol.codec.SiteTokenEncoder;
@@ -31,7 +31,7 @@ public final class SiteTokens {
     private final LongConsumer successorListener;
 
     /** {@code successorListener} gets the generation of each valid token of a later site. */
-    SiteTokens(String secret, Supplier<Optional<SiteFile>> siteSupplier, LongConsumer successorListener) {
+    public SiteTokens(String secret, Supplier<Optional<SiteFile>> siteSupplier, LongConsumer successorListener) {
         this.secret = secret;
         this.siteSupplier = siteSupplier;
         this.successorListener = successorListener;

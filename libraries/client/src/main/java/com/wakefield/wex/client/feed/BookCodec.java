@@ -141,7 +141,7 @@ public final class BookCodec {
         return (1L << levelCount) - 1;
     }
 
-    static long computeChecksum(Book book) {
+    private static long computeChecksum(Book book) {
         long hash = mixValue(1, book.getSequence());
         hash = mixValue(hash, book.getTimestampNs());
         hash = mixValue(hash, book.getStatusWord());
@@ -171,7 +171,7 @@ public final class BookCodec {
         return hash;
     }
 
-    private static long mixValue(long hash, long value) {
+    static long mixValue(long hash, long value) {
         return (hash + value) * CHECKSUM_MULTIPLIER;
     }
 }

@@ -51,7 +51,7 @@ public final class FeedClient implements AutoCloseable {
     private final Conflation conflation;
     private final Freshness freshness;
     private final FeedListener listener;
-    private final RetransmissionAllowance retransmissionAllowance;
+    private final RetransmissionTimeout retransmissionTimeout;
     private final FeedConnector connector;
     private final Long2ObjectHashMap<Subscription> subscriptions = new Long2ObjectHashMap<>();
     private final Timer expiryTimer;
@@ -114,7 +114,7 @@ public final class FeedClient implements AutoCloseable {
         this.freshness = new Freshness(loop.getClock(), conflation);
         this.expiryTimer = loop.createTimer(this::checkExpiryUnlessPaused);
         this.listener = listener;
-        this.retransmissionAllowance = new RetransmissionAllowance(conflation, options.failover());
+        this.retransmissionTimeout = new RetransmissionTimeout(conflation, options.failover());
         this.connector = new FeedConnector(
                 loop,
                 options.servers(),
@@ -342,6 +342,7 @@ public final class FeedClient implements AutoCloseable {
             reportStaleChanges();
         }
         long previousConfirmedNs = freshness.getConfirmedNs();
+        retransmissionTimeout.onWrite(nowNs, usesDatagrams() ? 0 : freshness.computeTransitNs(confirmation.lagMs()));
         freshness.onConfirmation(confirmation.timeNs(), confirmation.lagMs(), nowNs);
         if (hasSilenceMarks) {
             clearSilenceMarks();
@@ -462,7 +463,7 @@ public final class FeedClient implements AutoCloseable {
         @Override
         public void onActivate(Connection connection) {
             reportedRefusals.clear();
-            retransmissionAllowance.onNewConnection();
+            retransmissionTimeout.onNewConnection();
             connection
                     .append(new OpenFeedEncoder())
                     .formatVersion(PackedBookCodec.FORMAT_VERSION)
@@ -494,7 +495,7 @@ public final class FeedClient implements AutoCloseable {
         public void onDatagram(boolean followsLoss) {
             if (followsLoss) {
                 hasUnrepairedLoss = true;
-                retransmissionAllowance.onDatagramLoss(loop.getNowNs());
+                retransmissionTimeout.onDatagramLoss(loop.getNowNs());
             }
             connector.onDatagram();
         }
@@ -528,14 +529,14 @@ public final class FeedClient implements AutoCloseable {
         @Override
         public long onSilence(long nowNs, boolean awaitsPong) {
             long delayNs = Math.max(
-                    awaitsPong ? 0 : retransmissionAllowance.onSilence(nowNs),
-                    retransmissionAllowance.getDatagramDelayNs(nowNs));
+                    awaitsPong ? 0 : retransmissionTimeout.onSilence(nowNs),
+                    retransmissionTimeout.getLossyPathDelayNs(nowNs));
             return Math.max(0, delayNs - connector.getSilenceExtensionNs());
         }
 
         @Override
         public void onPacketLoss() {
-            retransmissionAllowance.onPacketLoss();
+            retransmissionTimeout.onPacketLoss();
         }
 
         @Override
@@ -545,7 +546,7 @@ public final class FeedClient implements AutoCloseable {
 
         @Override
         public void onResume() {
-            retransmissionAllowance.onResume();
+            retransmissionTimeout.onResume();
         }
 
         @Override

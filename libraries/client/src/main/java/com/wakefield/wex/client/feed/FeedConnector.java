@@ -1,5 +1,6 @@
 package com.wakefield.wex.client.feed;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -20,6 +21,7 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -185,11 +187,24 @@ public final class FeedConnector implements AutoCloseable {
         nextServerIndex %= servers.size();
     }
 
-    /** Moves from a ready server to the first of the list if that is ready and fresh, which undoes a failover. */
-    public void returnToFirstServer() {
-        if (ready && candidate == null && !servers.get(0).equals(findServer())) {
-            nextServerIndex = 0;
+    public List<Endpoint> getServers() {
+        return servers;
+    }
+
+    /** Returns the delay that the active server's machine adds, by its last status. */
+    public MachineDelay getMachineDelay() {
+        return active == null ? MachineDelay.NONE : active.machineDelay;
+    }
+
+    /**
+     * Moves from a ready server to that of {@code serverIndex} if it is ready and fresh, and its machine's delay passes
+     * {@code delayFilter}.
+     */
+    public void tryServer(int serverIndex, Predicate<MachineDelay> delayFilter) {
+        if (ready && candidate == null && !servers.get(serverIndex).equals(findServer())) {
+            nextServerIndex = serverIndex;
             startOrAbortAttempt();
+            requireNonNull(candidate).delayFilter = delayFilter;
         }
     }
 
@@ -387,6 +402,8 @@ public final class FeedConnector implements AutoCloseable {
         private long resumeDeadlineNs;
         private long roundTripNs;
         private long serverLagNs;
+        private MachineDelay machineDelay = MachineDelay.NONE;
+        private Predicate<MachineDelay> delayFilter = delay -> true;
 
         Link(Endpoint server, int fallbackPartition) {
             this.server = server;
@@ -452,7 +469,9 @@ public final class FeedConnector implements AutoCloseable {
                 schedule.onOutageEnd();
             }
             hasLocalOutage = Booleans.decode(status.localOutage());
+            boolean wasServerReady = serverReady;
             serverReady = Booleans.decode(status.ready());
+            machineDelay = MachineDelay.decode(status);
             serverLagNs = MILLISECONDS.toNanos(status.lagMs());
             if (this == candidate) {
                 roundTripNs = (loop.getNowNs() - startNs) / ATTEMPT_ROUND_TRIP_COUNT;
@@ -473,7 +492,7 @@ public final class FeedConnector implements AutoCloseable {
             } else if (this == candidate) {
                 connection.disconnect(
                         DisconnectReason.CLOSED, serverReady ? "the server lags" : "the server is not ready");
-            } else {
+            } else if (!wasServerReady || !serverReady) {
                 onStateChange();
             }
         }
@@ -497,7 +516,7 @@ public final class FeedConnector implements AutoCloseable {
                 return true;
             }
             if (missingPartitions.equals(active.missingPartitions)) {
-                return isFresh() && (serverReady || moveSchedule.isLagging());
+                return isFresh() && delayFilter.test(machineDelay) && (serverReady || moveSchedule.isLagging());
             }
             return serverReady
                     || missingPartitions.isSmallerOutageThan(

@@ -68,6 +68,14 @@ final class Freshness {
         return Math.max(deliveryAgeNs, serverLagNs);
     }
 
+    /**
+     * Returns how long the updates before a confirmation with {@code serverLagMs} took from the server, or 0 if there
+     * were none. Call this before {@link #onConfirmation}.
+     */
+    long computeTransitNs(int serverLagMs) {
+        return hasUnconfirmedUpdates ? deliveryAgeNs - MILLISECONDS.toNanos(serverLagMs) : 0;
+    }
+
     void onActivate(Connection connection) {
         confirmedNs = NEVER;
         updateTimeNs = NEVER;

@@ -1,10 +1,10 @@
 package com.wakefield.wex.client.tracking;
 
 import com.wakefield.wex.client.StreamPosition;
-import com.wakefield.wex.transport.ChecksummedFiles;
-import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
+import com.wakefield.wex.transport.disk.ChecksummedFiles;
+import com.wakefield.wex.transport.disk.Disk;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInput;
 import java.io.DataOutput;

@@ -1,8 +1,6 @@
 package com.wakefield.wex.config.csv;
 
-import com.wakefield.wex.config.CsvReader;
-import com.wakefield.wex.config.CsvWriter;
-import com.wakefield.wex.config.EnumNames;
+import com.wakefield.wex.config.text.EnumNames;
 import com.wakefield.wex.protocol.attribute.Attribute;
 import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.attribute.Capacity;

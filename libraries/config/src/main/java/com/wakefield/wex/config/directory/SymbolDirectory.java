@@ -1,6 +1,6 @@
 package com.wakefield.wex.config.directory;
 
-import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.config.market.Listing;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.Prices;

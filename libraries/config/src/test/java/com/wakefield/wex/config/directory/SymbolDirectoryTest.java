@@ -2,7 +2,7 @@ package com.wakefield.wex.config.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.config.market.Listing;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.Symbols;

@@ -21,10 +21,6 @@ public final class PendingAuction {
     /** A duration that starts at the next {@code TimerInput}, or 0. */
     int delayMs;
 
-    public AuctionType getType() {
-        return type;
-    }
-
     public HaltReason getReason() {
         return reason;
     }

@@ -1,11 +1,12 @@
 package com.wakefield.wex.matching.book;
 
+import org.agrona.BitUtil;
 import org.agrona.UnsafeApi;
 
 /**
  * A circular array of the {@link Level} records of consecutive keys. A level's address follows from its key without a
  * search, and an empty level is all zeros, so it needs no allocation. A bit set of the occupied levels precedes the
- * array. {@code window} is the address of this header:
+ * array, with its words in descending order. {@code window} is the address of this header:
  *
  * <pre>
  * offset  size  field
@@ -16,12 +17,12 @@ import org.agrona.UnsafeApi;
  */
 public final class LevelWindow {
     static final int MIN_CAPACITY = 128;
-    public static final int MAX_CAPACITY = 1024;
+    public static final int MAX_INITIAL_CAPACITY = 1024;
+    public static final int MAX_CAPACITY = 32_768;
 
     /** {@link Level#BYTES} rounded up, so that no level spans two cache lines. */
     static final long SLOT_BYTES = 32;
 
-    private static final int BIT_SET_BYTES = MAX_CAPACITY / Byte.SIZE;
     private static final int WORD_SHIFT = 6;
     private static final int CAPACITY_OFFSET = 0;
     private static final int ARRAY_OFFSET = 2;
@@ -29,12 +30,27 @@ public final class LevelWindow {
 
     private LevelWindow() {}
 
+    /** Gives the window a larger array with the same levels and first key. The old array is not reused. */
     static void allocateArray(long window, NativeMemory memory, int capacity) {
-        long lengthBytes = BIT_SET_BYTES + capacity * SLOT_BYTES;
-        long block = memory.allocate(lengthBytes);
-        UnsafeApi.setMemory(block, lengthBytes, (byte) 0);
+        long bitSetBytes = BitUtil.align(capacity / Byte.SIZE, BitUtil.CACHE_LINE_LENGTH);
+        long lengthBytes = bitSetBytes + capacity * SLOT_BYTES;
+        long array = memory.allocate(lengthBytes) + bitSetBytes;
+        UnsafeApi.setMemory(array - bitSetBytes, lengthBytes, (byte) 0);
+        for (int key = findCeilingKey(window, 0); key != BookSide.NO_KEY; key = findCeilingKey(window, key + 1)) {
+            long index = key & (capacity - 1L);
+            Level.moveOrders(getLevel(window, key), array + index * SLOT_BYTES);
+            setBit(getWordAddress(array, index), key);
+        }
         UnsafeApi.putChar(window + CAPACITY_OFFSET, (char) capacity);
-        UnsafeApi.putLong(window + ARRAY_OFFSET, block + BIT_SET_BYTES);
+        UnsafeApi.putLong(window + ARRAY_OFFSET, array);
+    }
+
+    static int countOccupiedLevels(long window) {
+        int count = 0;
+        for (int index = 0; index < getCapacity(window); index += Long.SIZE) {
+            count += Long.bitCount(UnsafeApi.getLong(getBitSetWord(window, index)));
+        }
+        return count;
     }
 
     static int getCapacity(long window) {
@@ -64,12 +80,11 @@ public final class LevelWindow {
 
     /** Returns the address of the word of the bit set that holds {@code key}. */
     public static long getBitSetWord(long window, int key) {
-        return getArray(window) - BIT_SET_BYTES + (getIndex(window, key) >>> WORD_SHIFT) * Long.BYTES;
+        return getWordAddress(getArray(window), getIndex(window, key));
     }
 
     static void markOccupied(long window, int key) {
-        long word = getBitSetWord(window, key);
-        UnsafeApi.putLong(word, UnsafeApi.getLong(word) | (1L << key));
+        setBit(getBitSetWord(window, key), key);
     }
 
     /** Marks the level as empty if {@code orderCount} is 0, without an unpredictable branch. */
@@ -90,6 +105,14 @@ public final class LevelWindow {
             }
         }
         return BookSide.NO_KEY;
+    }
+
+    private static void setBit(long word, int key) {
+        UnsafeApi.putLong(word, UnsafeApi.getLong(word) | (1L << key));
+    }
+
+    private static long getWordAddress(long array, long index) {
+        return array - Long.BYTES - (index >>> WORD_SHIFT) * Long.BYTES;
     }
 
     private static long getArray(long window) {

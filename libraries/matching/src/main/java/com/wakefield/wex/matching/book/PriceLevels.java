@@ -9,11 +9,14 @@ import com.wakefield.wex.matching.OrderBook;
  * Keeps the orders of each {@link BookSide} in price-time priority.
  *
  * <p>A side's levels near the best price are in its {@link LevelWindow}, and the others in its {@link PriceTrie}. When
- * enough orders have missed the window, it moves to the best price. An order refers to its level only by price, so
- * moving a level touches none of its orders. The window's position never affects a report or a snapshot.
+ * enough orders have missed the window, it moves to the best price, or doubles if it is nearly full. An order refers to
+ * its level only by price, so moving a level touches none of its orders. The window's position never affects a report
+ * or a snapshot.
  */
 public final class PriceLevels {
-    /** The memory that the windows of all symbols share, within the limits of their capacity. */
+    /**
+     * The memory that the windows of all symbols share, within the limits of their capacity. Growth gets as much again.
+     */
     private static final long WINDOW_BUDGET_BYTES = 16 << 20;
 
     /** Misses before a side gets its window, so that an idle symbol costs no memory. */
@@ -25,11 +28,17 @@ public final class PriceLevels {
     /** One slot in this many is left for prices that improve on the best. */
     private static final int HEADROOM_DIVISOR = 8;
 
+    /** The most keys that enter or leave a window in one move, which bounds the work for an input. */
+    private static final int MAX_MOVE_LENGTH = LevelWindow.MAX_INITIAL_CAPACITY;
+
+    private static final int MIN_GROWTH_OCCUPANCY_PERCENT = 75;
+
     private final NativeMemory memory;
     private final RecordPool orders;
     private final PriceTrie trie;
 
     private int newWindowCapacity;
+    private long remainingGrowthBytes = WINDOW_BUDGET_BYTES;
 
     public PriceLevels(NativeMemory memory, RecordPool orders, PriceTrie trie) {
         this.memory = memory;
@@ -40,7 +49,8 @@ public final class PriceLevels {
     /** Sizes the windows that are allocated from now on. */
     public void setSymbolCount(int symbolCount) {
         long capacity = Long.highestOneBit(WINDOW_BUDGET_BYTES / (2 * LevelWindow.SLOT_BYTES * symbolCount));
-        newWindowCapacity = (int) Math.max(LevelWindow.MIN_CAPACITY, Math.min(LevelWindow.MAX_CAPACITY, capacity));
+        newWindowCapacity =
+                (int) Math.max(LevelWindow.MIN_CAPACITY, Math.min(LevelWindow.MAX_INITIAL_CAPACITY, capacity));
     }
 
     /** Returns the address of the level at {@code key}, which must have orders. */
@@ -160,15 +170,39 @@ public final class PriceLevels {
 
     private void recordMiss(long side) {
         long window = BookSide.getWindow(side);
+        int capacity = LevelWindow.getCapacity(window);
         BookSide.setMissCount(side, BookSide.getMissCount(side) + 1);
-        if (BookSide.getMissCount(side) < MIN_MISS_COUNT + LevelWindow.getCapacity(window) / SLOTS_PER_MISS) {
+        if (BookSide.getMissCount(side) < MIN_MISS_COUNT + Math.min(capacity, MAX_MOVE_LENGTH) / SLOTS_PER_MISS) {
             return;
         }
         BookSide.setMissCount(side, 0);
-        if (LevelWindow.getCapacity(window) == 0) {
+        if (capacity == 0) {
             LevelWindow.allocateArray(window, memory, newWindowCapacity);
+        } else if (shouldGrow(window)) {
+            remainingGrowthBytes -= 2L * capacity * LevelWindow.SLOT_BYTES;
+            LevelWindow.allocateArray(window, memory, 2 * capacity);
+            // The keys before the window are better than the best price, so there is usually no level to fetch.
+            moveWindow(side, Math.max(0, LevelWindow.getStartKey(window) - capacity));
+            return;
         }
-        moveWindow(side, Math.max(0, BookSide.getBestKey(side) - LevelWindow.getCapacity(window) / HEADROOM_DIVISOR));
+        moveWindow(side, chooseStartKey(side));
+    }
+
+    private boolean shouldGrow(long window) {
+        int capacity = LevelWindow.getCapacity(window);
+        return capacity < LevelWindow.MAX_CAPACITY
+                && 2L * capacity * LevelWindow.SLOT_BYTES <= remainingGrowthBytes
+                && 100 * LevelWindow.countOccupiedLevels(window) >= MIN_GROWTH_OCCUPANCY_PERCENT * capacity;
+    }
+
+    private static int chooseStartKey(long side) {
+        long window = BookSide.getWindow(side);
+        int capacity = LevelWindow.getCapacity(window);
+        int targetKey = Math.max(0, BookSide.getBestKey(side) - capacity / HEADROOM_DIVISOR);
+        int startKey = LevelWindow.getStartKey(window);
+        return capacity <= MAX_MOVE_LENGTH
+                ? targetKey
+                : Math.max(startKey - MAX_MOVE_LENGTH, Math.min(startKey + MAX_MOVE_LENGTH, targetKey));
     }
 
     private void moveWindow(long side, int startKey) {

@@ -3,7 +3,7 @@ package com.wakefield.wex.matching.snapshot;
 import com.wakefield.wex.matching.MarketState;
 import com.wakefield.wex.matching.OrderBook;
 import com.wakefield.wex.matching.Session;
-import com.wakefield.wex.protocol.PartitionRules;
+import com.wakefield.wex.protocol.control.PartitionRules;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -20,13 +20,13 @@ final class LimitsSection implements SnapshotSection {
     public void write(DataOutput output) throws IOException {
         output.writeInt(state.rules.maxOpenOrders());
         output.writeInt(state.rules.maxSweepOrders());
-        state.sweepDebt.write(output);
+        state.sweepLimiter.write(output);
         for (OrderBook book : state.books) {
             output.writeBoolean(book.isDelisted);
             output.writeLong(book.referenceTradeCount);
         }
         for (Session session : state.getSessions()) {
-            session.sweepDebt.write(output);
+            session.sweepLimiter.write(output);
             session.loginHistory.write(output);
             output.writeLong(session.highestRefusedOrderId);
         }
@@ -36,14 +36,14 @@ final class LimitsSection implements SnapshotSection {
     public void read(DataInput input, int formatVersion) throws IOException {
         state.rules = new PartitionRules(
                 state.rules.version(), state.rules.maxOpenOrdersPerSession(), input.readInt(), input.readInt());
-        state.sweepDebt.read(input);
+        state.sweepLimiter.read(input);
         for (OrderBook book : state.books) {
             book.isDelisted = input.readBoolean();
             book.referenceTradeCount = input.readLong();
             state.updateRestrictions(book);
         }
         for (Session session : state.getSessions()) {
-            session.sweepDebt.read(input);
+            session.sweepLimiter.read(input);
             session.loginHistory.read(input, formatVersion == 3 ? input.readUnsignedShort() : input.readInt());
             session.highestRefusedOrderId = formatVersion == 3 ? 0 : input.readLong();
         }

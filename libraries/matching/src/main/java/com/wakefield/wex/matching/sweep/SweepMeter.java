@@ -35,16 +35,16 @@ public final class SweepMeter {
     /** Adds the passes since the last call to the debts of {@code session} and of the partition. */
     public void chargeSession(Session session) {
         if (chargedCount > 0) {
-            session.sweepDebt.addOrders(chargedCount, reports.getTimestampNs(), state.rules.maxSweepOrders());
+            session.sweepLimiter.addOrders(chargedCount, reports.getTimestampNs(), state.rules.maxSweepOrders());
             // Over the limit, every pass is short. Charging those would let the debt grow without bound.
-            if (!state.rules.checksWholeSweep() || !isOverLimit(state.sweepDebt)) {
-                state.sweepDebt.addOrders(chargedCount, reports.getTimestampNs(), state.rules.maxSweepOrders());
+            if (!state.rules.checksWholeSweep() || !isOverLimit(state.sweepLimiter)) {
+                state.sweepLimiter.addOrders(chargedCount, reports.getTimestampNs(), state.rules.maxSweepOrders());
             }
             chargedCount = 0;
         }
     }
 
-    public boolean isOverLimit(SweepDebt debt) {
-        return debt.exceedsLimit(reports.getTimestampNs(), state.rules.maxSweepOrders());
+    public boolean isOverLimit(SweepRateLimiter limiter) {
+        return limiter.exceedsLimit(reports.getTimestampNs(), state.rules.maxSweepOrders());
     }
 }

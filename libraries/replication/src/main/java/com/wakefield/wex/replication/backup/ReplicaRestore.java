@@ -1,13 +1,13 @@
 package com.wakefield.wex.replication.backup;
 
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.replication.DataDirectory;
-import com.wakefield.wex.replication.StartRecord;
-import com.wakefield.wex.replication.log.DataIdentity;
-import com.wakefield.wex.replication.log.LogSizes;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.replication.metadata.DataIdentity;
 import com.wakefield.wex.replication.repair.StoredLogs;
-import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.replication.segment.LogSizes;
+import com.wakefield.wex.replication.storage.DataDirectory;
+import com.wakefield.wex.replication.storage.StartRecord;
+import com.wakefield.wex.transport.disk.Disk;
 import java.util.List;
 
 /** Writes the data directories of a restored cluster. No node may start until all of them are complete. */

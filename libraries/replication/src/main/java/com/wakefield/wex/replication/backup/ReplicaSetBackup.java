@@ -6,13 +6,13 @@ import com.wakefield.wex.replication.SavedEntry;
 import com.wakefield.wex.replication.follower.FollowerOptions;
 import com.wakefield.wex.replication.follower.JournalCursor;
 import com.wakefield.wex.replication.follower.JournalFollower;
-import com.wakefield.wex.replication.log.DataIdentity;
-import com.wakefield.wex.replication.log.IdentityFile;
 import com.wakefield.wex.replication.log.JournalEnd;
-import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.replication.log.LogWriter;
-import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.replication.metadata.DataIdentity;
+import com.wakefield.wex.replication.metadata.IdentityFile;
+import com.wakefield.wex.replication.segment.LogSizes;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.disk.Disk;
 
 /**
  * A follower that stores one replica set's committed journal, a snapshot and the output log up to that snapshot, in the

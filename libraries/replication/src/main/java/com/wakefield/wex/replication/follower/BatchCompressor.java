@@ -7,7 +7,7 @@ import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.CompressedEntriesDecoder;
 import com.wakefield.wex.protocol.codec.CompressedEntriesEncoder;
 import com.wakefield.wex.protocol.codec.SavedEntriesEncoder;
-import com.wakefield.wex.replication.log.RecordBuffer;
+import com.wakefield.wex.replication.segment.RecordBuffer;
 import com.wakefield.wex.transport.Connection;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;

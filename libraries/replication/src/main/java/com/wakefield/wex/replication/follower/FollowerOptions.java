@@ -1,8 +1,8 @@
 package com.wakefield.wex.replication.follower;
 
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.transport.Credentials;
 import java.util.List;
 
@@ -22,10 +22,13 @@ public record FollowerOptions(
         Credentials credentials,
         int choiceIndex,
         boolean compressed) {
+    /** What a follower authenticates as on a replication port, with the cluster secret. */
+    public static final String USERNAME = "follower";
+
     /** Returns the options of a backup or standby of {@code replicas}, which are a partition or a FIX shard. */
     public static FollowerOptions forRemoteCopy(
             String name, ClusterConfig config, List<NodeConfig> replicas, int choiceIndex) {
-        Credentials credentials = new Credentials(FollowerServer.USERNAME, config.clusterSecret());
+        Credentials credentials = new Credentials(USERNAME, config.clusterSecret());
         return new FollowerOptions(
                 name, config.tradingDay(), replicas, Service.REPLICATION, credentials, choiceIndex, true);
     }

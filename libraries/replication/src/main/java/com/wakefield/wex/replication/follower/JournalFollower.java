@@ -2,7 +2,7 @@ package com.wakefield.wex.replication.follower;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.ProtocolException;
@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
  * elsewhere at the same position when its source fails, falls behind or is slower than another backup.
  *
  * <p>A start position comes from a file, which may be of another history. So the follower first reads the entry before
- * it again. Until that has matched, it tells no node that it has seen an entry, except {@code earlierSeenEntry}.
+ * it again. Until that has matched, it tells no node that it has seen an entry, except {@code earlierObservedEntry}.
  */
 public final class JournalFollower {
     private static final Logger LOG = LoggerFactory.getLogger(JournalFollower.class);
@@ -87,7 +87,7 @@ public final class JournalFollower {
     private final String name;
     private final int tradingDay;
     private final JournalCursor start;
-    private final SavedEntry earlierSeenEntry;
+    private final SavedEntry earlierObservedEntry;
     private final Runnable onStartMismatch;
     private final Listener listener;
     private final Timer checkTimer;
@@ -116,12 +116,12 @@ public final class JournalFollower {
     private boolean current;
     private boolean readEnabled = true;
 
-    /** {@code earlierSeenEntry} is what an earlier process of this follower is known to have seen. */
+    /** {@code earlierObservedEntry} is what an earlier process of this follower is known to have seen. */
     public JournalFollower(
             EventLoop loop,
             FollowerOptions options,
             JournalCursor start,
-            SavedEntry earlierSeenEntry,
+            SavedEntry earlierObservedEntry,
             Runnable onStartMismatch,
             Listener listener) {
         this.loop = loop;
@@ -131,7 +131,7 @@ public final class JournalFollower {
         this.listener = listener;
         this.start = start;
         this.historyIds = start.historyIds();
-        this.earlierSeenEntry = earlierSeenEntry;
+        this.earlierObservedEntry = earlierObservedEntry;
         this.onStartMismatch = onStartMismatch;
         this.position = start.position() - start.entryLength();
         for (NodeConfig replica : options.replicas()) {
@@ -142,13 +142,15 @@ public final class JournalFollower {
         checkTimer.scheduleRepeating(Timeouts.DEFAULTS.checkIntervalNs());
     }
 
-    public SavedEntry getSeenEntry() {
+    public SavedEntry getObservedEntry() {
         return new SavedEntry(seenEpoch, isStartVerified() ? position : 0, historyIds);
     }
 
-    /** Like {@link #getSeenEntry}, but includes what an earlier process has seen. */
+    /** Like {@link #getObservedEntry}, but includes what an earlier process has seen. */
     public SavedEntry getLastKnownEntry() {
-        return isStartVerified() || earlierSeenEntry.end().lastEpoch() == 0 ? getSeenEntry() : earlierSeenEntry;
+        return isStartVerified() || earlierObservedEntry.end().lastEpoch() == 0
+                ? getObservedEntry()
+                : earlierObservedEntry;
     }
 
     public boolean isStartVerified() {
@@ -322,10 +324,11 @@ public final class JournalFollower {
     private void rejectStart(ReplicaLink link) {
         // The set halts unless a recovery has voided the entry or it is from a copy of the cluster. Until then
         // the checkpoint is the only evidence.
-        if (earlierSeenEntry.end().lastEpoch() > 0
-                && !HistoryIds.isContinuedBy(link.historyIds, earlierSeenEntry.historyIds())
+        if (earlierObservedEntry.end().lastEpoch() > 0
+                && !HistoryIds.isContinuedBy(link.historyIds, earlierObservedEntry.historyIds())
                 && Recoveries.getRecoveryNumber(highestEpoch)
-                        <= Recoveries.getRecoveryNumber(earlierSeenEntry.end().lastEpoch())) {
+                        <= Recoveries.getRecoveryNumber(
+                                earlierObservedEntry.end().lastEpoch())) {
             dropSource();
             return;
         }
@@ -384,11 +387,11 @@ public final class JournalFollower {
             if (compressor != null) {
                 connection.append(new EnableCompressionEncoder());
             }
-            DirectBuffer ids = HistoryIds.encodePayload(earlierSeenEntry.historyIds());
+            DirectBuffer ids = HistoryIds.encodePayload(earlierObservedEntry.historyIds());
             connection
                     .append(new WatchSavedPositionEncoder(), ids, 0, ids.capacity())
-                    .seenEpoch(earlierSeenEntry.end().lastEpoch())
-                    .seenPosition(earlierSeenEntry.end().position());
+                    .seenEpoch(earlierObservedEntry.end().lastEpoch())
+                    .seenPosition(earlierObservedEntry.end().position());
         }
 
         @Override

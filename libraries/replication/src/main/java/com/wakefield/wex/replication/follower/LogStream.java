@@ -16,7 +16,7 @@ import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Sends the records of one log to one follower, at that follower's own pace. */
-final class LogStream {
+public final class LogStream {
     private static final int MAX_PENDING_BYTES = 256 * 1024;
 
     /** Market data does not need a system call per entry on the matcher's thread. */
@@ -39,7 +39,7 @@ final class LogStream {
      * @param limitPosition the end of the records that may be sent
      * @param compressionWorker null to send the records as they are
      */
-    LogStream(
+    public LogStream(
             EventLoop loop,
             Connection connection,
             CachedLog log,
@@ -61,11 +61,11 @@ final class LogStream {
     }
 
     /** See {@link LogCursor#markPositionUnverified}. */
-    void markPositionUnverified() {
+    public void markPositionUnverified() {
         cursor.markPositionUnverified();
     }
 
-    int doWork() {
+    public int doWork() {
         if (compressing || pacingTimer.isScheduled() || connection.getPendingBytes() >= MAX_PENDING_BYTES) {
             return 0;
         }

@@ -2,20 +2,20 @@ package com.wakefield.wex.replication.log;
 
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.LogKind;
-import com.wakefield.wex.replication.DataDeletedException;
-import com.wakefield.wex.transport.BackgroundFailures;
-import com.wakefield.wex.transport.BackgroundFailures.Job;
-import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.replication.metadata.DataDeletedException;
+import com.wakefield.wex.replication.segment.LogSizes;
+import com.wakefield.wex.replication.segment.RecordBuffer;
+import com.wakefield.wex.replication.segment.SegmentDirectory;
+import com.wakefield.wex.replication.segment.SegmentFiles;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
-import java.nio.ByteBuffer;
+import com.wakefield.wex.transport.disk.Disk;
+import com.wakefield.wex.transport.node.BackgroundFailures;
+import com.wakefield.wex.transport.node.BackgroundFailures.Job;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/**
- * A log on disk whose newest records are also in a ring buffer. A record is contiguous in the ring: one that crosses
- * the end continues into a margin after it.
- */
+/** A log on disk whose newest records are also in a {@link RecordCache}. */
 public abstract class CachedLog implements AutoCloseable {
     private static final long NO_DAMAGE = -1;
 
@@ -27,13 +27,14 @@ public abstract class CachedLog implements AutoCloseable {
     private final Worker ioWorker;
     private final SegmentFiles workerFiles;
     private final SegmentFiles loopFiles;
-    private final RecordBuffer cache;
+    private final RecordCache cache;
+    private final int chunkLength;
     private long cacheStartPosition;
     private long endPosition;
     private long damagedPosition = NO_DAMAGE;
     private boolean damageMayBeTransient;
 
-    CachedLog(EventLoop loop, Disk disk, LogKind kind, LogSizes sizes, BackgroundFailures failures) {
+    CachedLog(EventLoop loop, Disk disk, LogKind kind, LogSizes sizes, BackgroundFailures failures, RecordCache cache) {
         this.directory = SegmentDirectory.scanFiles(disk, kind, sizes);
         this.pacedDirectory = new SegmentDirectory(directory, loop.getIoScheduler());
         this.kind = kind;
@@ -42,7 +43,8 @@ public abstract class CachedLog implements AutoCloseable {
         this.ioWorker = loop.createWorker(kind == LogKind.JOURNAL ? "journal-io" : "output-io");
         this.workerFiles = new SegmentFiles(pacedDirectory);
         this.loopFiles = new SegmentFiles(directory);
-        this.cache = new RecordBuffer(ByteBuffer.allocateDirect(sizes.ringLength() + LogRecord.MAX_LENGTH));
+        this.cache = cache;
+        this.chunkLength = cache.getChunkLength();
     }
 
     public final LogKind getKind() {
@@ -116,12 +118,12 @@ public abstract class CachedLog implements AutoCloseable {
         long distance = endPosition - position;
         return position >= cacheStartPosition
                 && (distance <= sizes.cacheLength() - LogRecord.MAX_LENGTH
-                        || (distance <= sizes.ringLength() && position >= getWrittenPosition()));
+                        || (distance <= cache.getCapacity() && position >= getWrittenPosition()));
     }
 
     /** Returns a view of the cached record at {@code position}, valid until the next call on this log. */
     public final LogRecord getCachedRecord(long position) {
-        return cache.getRecord(getCacheOffset(position));
+        return getChunk(position).getRecord(getCacheOffset(position));
     }
 
     /** Requests the repair of the record at {@code position}, which is missing or fails its checksum. */
@@ -176,8 +178,8 @@ public abstract class CachedLog implements AutoCloseable {
         return directory;
     }
 
-    final RecordBuffer getCache() {
-        return cache;
+    final RecordBuffer getChunk(long position) {
+        return cache.getChunk(position);
     }
 
     final SegmentFiles getLoopFiles() {
@@ -185,7 +187,7 @@ public abstract class CachedLog implements AutoCloseable {
     }
 
     final int getCacheOffset(long position) {
-        return (int) position & (sizes.ringLength() - 1);
+        return (int) position & (chunkLength - 1);
     }
 
     /**
@@ -195,8 +197,8 @@ public abstract class CachedLog implements AutoCloseable {
     final int getCachedBatchLength(long position, long limitPosition, int maxLength) {
         int offset = getCacheOffset(position);
         int length = 0;
-        while (position + length < limitPosition && offset + length < sizes.ringLength()) {
-            LogRecord record = cache.getRecord(offset + length);
+        while (position + length < limitPosition && offset + length < chunkLength) {
+            LogRecord record = getChunk(position).getRecord(offset + length);
             int recordLength = record.getLength();
             boolean isRecordStart = record.getPosition() == position + length
                     && recordLength >= LogRecord.HEADER_LENGTH

@@ -4,10 +4,13 @@ import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.codec.LogKind;
-import com.wakefield.wex.replication.DataDeletedException;
-import com.wakefield.wex.transport.BackgroundFailures;
-import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.replication.metadata.DataDeletedException;
+import com.wakefield.wex.replication.segment.LogSizes;
+import com.wakefield.wex.replication.segment.RecordBuffer;
+import com.wakefield.wex.replication.segment.SegmentFiles;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.disk.Disk;
+import com.wakefield.wex.transport.node.BackgroundFailures;
 import java.io.UncheckedIOException;
 import java.util.Objects;
 import java.util.Optional;
@@ -22,6 +25,7 @@ import org.slf4j.LoggerFactory;
 public final class Journal extends CachedLog {
     private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
 
+    private final RecordBuffer ring;
     private final SegmentPreallocator preallocator;
     private final JournalWriter writer;
     private final boolean syncBeforeAck;
@@ -44,7 +48,8 @@ public final class Journal extends CachedLog {
             BackgroundFailures failures,
             JournalIndex index,
             boolean syncBeforeAck) {
-        super(loop, disk, LogKind.JOURNAL, sizes, failures);
+        super(loop, disk, LogKind.JOURNAL, sizes, failures, new RecordCache.Ring(sizes.ringLength()));
+        this.ring = getChunk(0);
         this.index = index;
         this.syncBeforeAck = syncBeforeAck;
         this.maxBacklog = sizes.ringLength() - LogRecord.MAX_LENGTH;
@@ -70,7 +75,7 @@ public final class Journal extends CachedLog {
                     .openWritable(getDirectory().getSegmentPosition(getEndPosition()))
                     .close();
         }
-        writer = new JournalWriter(loop, getDirectory(), getCache(), sizes.ringLength(), syncBeforeAck);
+        writer = new JournalWriter(loop, getDirectory(), ring, sizes.ringLength(), syncBeforeAck);
         writer.resetPositions(snapshotPosition, getEndPosition());
         preallocator = new SegmentPreallocator(loop, this);
         getDirectory().resetCurrentSegment(getEndPosition());
@@ -144,22 +149,21 @@ public final class Journal extends CachedLog {
     public void appendInput(DirectBuffer input, int offset, int length) {
         Objects.checkFromIndexSize(openPayloadLength, length, LogRecord.MAX_PAYLOAD_LENGTH);
         int payloadOffset = getCacheOffset(getEndPosition()) + LogRecord.HEADER_LENGTH;
-        getCache().getBuffer().putBytes(payloadOffset + openPayloadLength, input, offset, length);
+        ring.getBuffer().putBytes(payloadOffset + openPayloadLength, input, offset, length);
         openPayloadLength += length;
     }
 
     /** Appends the open entry, even if it is empty. */
     public void sealEntry(long epoch, long timestampNs) {
         long position = getEndPosition();
-        store(getCache()
-                .seal(
-                        getCacheOffset(position),
-                        ProtocolVersion.CURRENT,
-                        openPayloadLength,
-                        position,
-                        epoch,
-                        timestampNs,
-                        index.getLastChecksum()));
+        store(ring.seal(
+                getCacheOffset(position),
+                ProtocolVersion.CURRENT,
+                openPayloadLength,
+                position,
+                epoch,
+                timestampNs,
+                index.getLastChecksum()));
         openPayloadLength = 0;
         writeIfUnsynced();
     }
@@ -167,7 +171,7 @@ public final class Journal extends CachedLog {
     /** Without {@code syncBeforeAck}, writes the entries that {@link #appendEntries} has collected, in one call. */
     public void writeIfUnsynced() {
         if (!syncBeforeAck) {
-            writer.writeUpTo(getEndPosition(), getLoopFiles(), getCache());
+            writer.writeUpTo(getEndPosition(), getLoopFiles(), ring);
         }
     }
 
@@ -191,11 +195,11 @@ public final class Journal extends CachedLog {
                     : Math.min(
                             availableLength, receivedEntry.wrap(entries, offset).getLength());
             int cacheOffset = getCacheOffset(getEndPosition());
-            getCache().getBuffer().putBytes(cacheOffset, entries, offset, length);
-            if (getCache().getValidLength(cacheOffset, length, getEndPosition()) == 0) {
+            ring.getBuffer().putBytes(cacheOffset, entries, offset, length);
+            if (ring.getValidLength(cacheOffset, length, getEndPosition()) == 0) {
                 throw new ProtocolException("received a damaged entry for position " + getEndPosition());
             }
-            store(getCache().getRecord(cacheOffset));
+            store(ring.getRecord(cacheOffset));
             offset += length;
         }
         return offset == limit;

@@ -3,7 +3,10 @@ package com.wakefield.wex.replication.log;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.codec.LogKind;
-import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.replication.segment.LogSizes;
+import com.wakefield.wex.replication.segment.RecordBuffer;
+import com.wakefield.wex.replication.segment.SegmentFiles;
+import com.wakefield.wex.transport.disk.Disk;
 import org.agrona.DirectBuffer;
 
 /** Builds a journal in an empty directory from the intact entries of another, on the calling thread. */

@@ -2,6 +2,9 @@ package com.wakefield.wex.replication.log;
 
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.history.HistoryChain;
+import com.wakefield.wex.replication.metadata.FormatVersions;
+import com.wakefield.wex.replication.segment.RecordBuffer;
+import com.wakefield.wex.replication.segment.SegmentFiles;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

@@ -3,11 +3,12 @@ package com.wakefield.wex.replication.log;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.replication.metadata.ValueFile;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.StageLatencies;
-import com.wakefield.wex.transport.StageLatencies.Stage;
 import com.wakefield.wex.transport.Worker;
+import com.wakefield.wex.transport.disk.Disk;
+import com.wakefield.wex.transport.metrics.StageLatencies;
+import com.wakefield.wex.transport.metrics.StageLatencies.Stage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
@@ -28,6 +29,7 @@ public final class JournalSyncer implements AutoCloseable {
     private final Disk disk;
     private final StageLatencies latencies;
     private final Journal journal;
+    private final OutputPacer outputPacer;
     private final JournalWriter writer;
     private final boolean syncBeforeAck;
     private final Worker recordWorker;
@@ -46,7 +48,8 @@ public final class JournalSyncer implements AutoCloseable {
     private boolean recordDirty;
     private boolean recording;
 
-    public JournalSyncer(EventLoop loop, Disk disk, Journal journal) {
+    public JournalSyncer(EventLoop loop, Disk disk, Journal journal, OutputPacer outputPacer) {
+        this.outputPacer = outputPacer;
         this.disk = disk;
         this.latencies = loop.getStageLatencies();
         this.journal = journal;
@@ -146,6 +149,9 @@ public final class JournalSyncer implements AutoCloseable {
         if (timedPosition > 0 && timedPosition <= syncedPosition) {
             timedPosition = 0;
             latencies.record(Stage.SYNC, nowNs - timedStartNs);
+            if (syncBeforeAck) {
+                outputPacer.recordSync(nowNs - timedStartNs);
+            }
         } else if (timedPosition == 0 && journal.getEndPosition() > Math.max(polledEndPosition, syncedPosition)) {
             timedPosition = journal.getEndPosition();
             timedStartNs = nowNs;

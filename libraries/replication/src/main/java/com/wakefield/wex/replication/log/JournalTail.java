@@ -1,6 +1,8 @@
 package com.wakefield.wex.replication.log;
 
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.replication.segment.RecordBuffer;
+import com.wakefield.wex.replication.segment.SegmentFiles;
 import java.util.Optional;
 
 /** Finds the last entry of a journal without reading it from its start. */

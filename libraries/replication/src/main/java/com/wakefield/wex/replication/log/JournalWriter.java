@@ -1,9 +1,12 @@
 package com.wakefield.wex.replication.log;
 
 import com.wakefield.wex.protocol.LogRecord;
-import com.wakefield.wex.transport.DiskFile.WriteMode;
+import com.wakefield.wex.replication.segment.RecordBuffer;
+import com.wakefield.wex.replication.segment.SegmentDirectory;
+import com.wakefield.wex.replication.segment.SegmentFiles;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
+import com.wakefield.wex.transport.disk.DiskFile.WriteMode;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.replication.segment.RecordBuffer;
+import com.wakefield.wex.replication.segment.SegmentFiles;
 import com.wakefield.wex.transport.EventLoop;
 import java.util.function.Function;
 import org.agrona.DirectBuffer;
@@ -80,7 +82,7 @@ public final class LogCursor {
             length = log.getCachedBatchLength(position, limitPosition, maxCachedLength);
             misaligned = length == 0;
             if (!misaligned) {
-                handler.onRecords(log.getCache().getBuffer(), log.getCacheOffset(position), length);
+                handler.onRecords(log.getChunk(position).getBuffer(), log.getCacheOffset(position), length);
             }
         } else if (position < log.getWrittenPosition()) {
             // After that position, a file can still hold valid records of an epoch that was never saved.

@@ -2,8 +2,13 @@ package com.wakefield.wex.replication.log;
 
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.LogKind;
-import com.wakefield.wex.transport.Disk;
-import com.wakefield.wex.transport.DiskFile;
+import com.wakefield.wex.replication.metadata.ValueFile;
+import com.wakefield.wex.replication.segment.LogSizes;
+import com.wakefield.wex.replication.segment.RecordBuffer;
+import com.wakefield.wex.replication.segment.SegmentDirectory;
+import com.wakefield.wex.replication.segment.SegmentFiles;
+import com.wakefield.wex.transport.disk.Disk;
+import com.wakefield.wex.transport.disk.DiskFile;
 import java.util.function.Consumer;
 
 /** Reads a whole log on the calling thread, and tells damage from its end. The replica may be running. */

@@ -1,7 +1,12 @@
 package com.wakefield.wex.replication.log;
 
 import com.wakefield.wex.protocol.codec.LogKind;
-import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.replication.segment.CompressionJob;
+import com.wakefield.wex.replication.segment.LogSizes;
+import com.wakefield.wex.replication.segment.RecordBuffer;
+import com.wakefield.wex.replication.segment.SegmentDirectory;
+import com.wakefield.wex.replication.segment.SegmentFiles;
+import com.wakefield.wex.transport.disk.Disk;
 import java.nio.ByteBuffer;
 
 /** Writes a log from position 0 on the calling thread, and compresses each segment once it is full. */
@@ -13,7 +18,7 @@ public final class LogWriter implements AutoCloseable {
     private CompressionJob compressionJob;
     private long position;
 
-    /** {@code disk} must have an {@link IdentityFile}, and no segment of this log. */
+    /** {@code disk} must have an {@code IdentityFile}, and no segment of this log. */
     public LogWriter(Disk disk, LogKind kind, LogSizes sizes) {
         this.kind = kind;
         this.directory = new SegmentDirectory(disk, kind, sizes);

@@ -4,34 +4,41 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.LogKind;
-import com.wakefield.wex.transport.BackgroundFailures;
-import com.wakefield.wex.transport.Disk;
-import com.wakefield.wex.transport.DiskFile.WriteMode;
+import com.wakefield.wex.replication.segment.LogSizes;
+import com.wakefield.wex.replication.segment.RecordBuffer;
+import com.wakefield.wex.replication.segment.SegmentFiles;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
+import com.wakefield.wex.transport.disk.Disk;
+import com.wakefield.wex.transport.disk.DiskFile.WriteMode;
+import com.wakefield.wex.transport.node.BackgroundFailures;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 
 /**
  * The records that the state machine derives from the journal. They are identical on every replica and can be derived
- * again from the last snapshot, so they are written in the background and synced only for a snapshot.
+ * again from the last snapshot, so they are written in the background and synced only for a snapshot. The
+ * {@link OutputPacer} can defer those writes, until the backlog is nearly full.
  */
 public final class OutputLog extends CachedLog implements OutputAppender {
     /** Replicas derive these records at different times, so the version changes only with their content. */
     private static final int FORMAT_VERSION = 1;
 
-    private static final int MAX_WRITE_LENGTH = 1 << 20;
     private static final long MAX_WRITE_DELAY_NS = MILLISECONDS.toNanos(100);
 
     private static final long EVICTION_INTERVAL_BYTES = 4 << 20;
     private static final long MAX_EVICTION_INTERVAL_NS = MILLISECONDS.toNanos(500);
 
+    private final GrowableCache cache;
+    private final OutputPacer pacer = new OutputPacer();
     private final Worker writeWorker;
     private final Worker syncWorker;
     private final SegmentFiles writeFiles;
     private final RecordBuffer writeBuffer;
     private final int writeLength;
     private final int maxBacklog;
+    private final int fullBacklog;
+    private final int maxDeferredBacklog;
     private long submittedPosition;
     private long writeStartPosition;
     private long syncStartPosition;
@@ -41,14 +48,21 @@ public final class OutputLog extends CachedLog implements OutputAppender {
     private boolean writing;
 
     public OutputLog(EventLoop loop, Disk disk, LogSizes sizes, BackgroundFailures failures) {
-        super(loop, disk, LogKind.OUTPUT, sizes, failures);
+        this(loop, disk, sizes, failures, new GrowableCache(sizes));
+    }
+
+    private OutputLog(EventLoop loop, Disk disk, LogSizes sizes, BackgroundFailures failures, GrowableCache cache) {
+        super(loop, disk, LogKind.OUTPUT, sizes, failures, cache);
+        this.cache = cache;
         writeWorker = loop.createWorker("output-writer");
         syncWorker = loop.createWorker("output-syncer");
         writeFiles = openFiles();
         writeFiles.setWriteMode(WriteMode.DIRECT);
-        writeLength = Math.min(MAX_WRITE_LENGTH, sizes.cacheLength() / 2);
+        writeLength = cache.getChunkLength();
         writeBuffer = new RecordBuffer(writeLength);
-        maxBacklog = sizes.ringLength() - LogRecord.MAX_LENGTH;
+        maxBacklog = sizes.outputBacklogLength() - LogRecord.MAX_LENGTH;
+        fullBacklog = maxBacklog - (sizes.ringLength() - LogRecord.MAX_LENGTH) / 2;
+        maxDeferredBacklog = sizes.outputBacklogLength() - sizes.ringLength();
     }
 
     @Override
@@ -57,13 +71,13 @@ public final class OutputLog extends CachedLog implements OutputAppender {
         // One input can derive more than the cache holds. Blocking on the disk is then the only bounded choice.
         while (position + LogRecord.HEADER_LENGTH + length - submittedPosition > maxBacklog) {
             int batchLength = getCachedBatchLength(submittedPosition, position, writeLength);
-            getCache().store(getLoopFiles(), getCacheOffset(submittedPosition), batchLength);
+            getChunk(submittedPosition).store(getLoopFiles(), getCacheOffset(submittedPosition), batchLength);
             submittedPosition += batchLength;
         }
         int cacheOffset = getCacheOffset(position);
-        getCache().getBuffer().putBytes(cacheOffset + LogRecord.HEADER_LENGTH, payload, offset, length);
-        advanceEndPosition(getCache()
-                .seal(cacheOffset, FORMAT_VERSION, length, position, 0, 0, 0)
+        RecordBuffer chunk = cache.claimChunk(position, getWrittenPosition());
+        chunk.getBuffer().putBytes(cacheOffset + LogRecord.HEADER_LENGTH, payload, offset, length);
+        advanceEndPosition(chunk.seal(cacheOffset, FORMAT_VERSION, length, position, 0, 0, 0)
                 .getLength());
         return position;
     }
@@ -73,9 +87,18 @@ public final class OutputLog extends CachedLog implements OutputAppender {
         return writing ? writeStartPosition : submittedPosition;
     }
 
+    /** Returns the memory of the cache, in bytes. */
+    long getCacheMemoryLength() {
+        return cache.getAllocatedLength();
+    }
+
+    public OutputPacer getPacer() {
+        return pacer;
+    }
+
     /** Returns whether to apply no more entries for now, so that {@link #append} has room without blocking. */
     public boolean isBacklogFull() {
-        return getEndPosition() - getWrittenPosition() > maxBacklog / 2;
+        return getEndPosition() - getWrittenPosition() > fullBacklog;
     }
 
     /** Returns whether the backlog is full, and one write has taken longer than any may be postponed. */
@@ -102,9 +125,15 @@ public final class OutputLog extends CachedLog implements OutputAppender {
     /** Starts a background write if one is due. */
     public void poll(long nowNs) {
         long backlog = getEndPosition() - submittedPosition;
-        if (!writing && backlog > 0 && (backlog >= writeLength / 8 || nowNs - lastWriteNs > MAX_WRITE_DELAY_NS)) {
+        cache.resize(getIoWorker(), getEndPosition(), getWrittenPosition());
+        boolean isDue = backlog >= writeLength / 8 || (backlog > 0 && nowNs - lastWriteNs > MAX_WRITE_DELAY_NS);
+        if (!writing
+                && isDue
+                && (pacer.mayWrite(submittedPosition, getEndPosition()) || backlog > maxDeferredBacklog)) {
             int length = getCachedBatchLength(submittedPosition, getEndPosition(), writeLength);
-            writeBuffer.getBuffer().putBytes(0, getCache().getBuffer(), getCacheOffset(submittedPosition), length);
+            writeBuffer
+                    .getBuffer()
+                    .putBytes(0, getChunk(submittedPosition).getBuffer(), getCacheOffset(submittedPosition), length);
             writeStartPosition = submittedPosition;
             submittedPosition += length;
             lastWriteNs = nowNs;
@@ -117,6 +146,7 @@ public final class OutputLog extends CachedLog implements OutputAppender {
     /** Continues from a snapshot. Records before {@code position} may be missing until they are repaired. */
     public void skipTo(long position) {
         resetEndPosition(position);
+        cache.reset(position);
         submittedPosition = position;
         syncStartPosition = position;
     }

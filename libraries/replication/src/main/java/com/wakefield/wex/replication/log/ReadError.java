@@ -1,8 +1,11 @@
 package com.wakefield.wex.replication.log;
 
 import com.wakefield.wex.protocol.LogRecord;
-import com.wakefield.wex.transport.Disk;
-import com.wakefield.wex.transport.DiskFile;
+import com.wakefield.wex.replication.segment.RecordBuffer;
+import com.wakefield.wex.replication.segment.SegmentDirectory;
+import com.wakefield.wex.replication.segment.SegmentFiles;
+import com.wakefield.wex.transport.disk.Disk;
+import com.wakefield.wex.transport.disk.DiskFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;

@@ -5,9 +5,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.github.luben.zstd.util.Native;
 import com.wakefield.wex.protocol.codec.LogKind;
-import com.wakefield.wex.transport.BackgroundFailures;
-import com.wakefield.wex.transport.BackgroundFailures.Job;
+import com.wakefield.wex.replication.segment.CompressedSegment;
+import com.wakefield.wex.replication.segment.CompressionJob;
+import com.wakefield.wex.replication.segment.SegmentArchiver;
+import com.wakefield.wex.replication.segment.SegmentDirectory;
 import com.wakefield.wex.transport.Worker;
+import com.wakefield.wex.transport.node.BackgroundFailures;
+import com.wakefield.wex.transport.node.BackgroundFailures.Job;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;

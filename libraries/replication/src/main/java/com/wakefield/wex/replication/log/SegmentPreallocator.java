@@ -2,14 +2,15 @@ package com.wakefield.wex.replication.log;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.wakefield.wex.transport.BackgroundFailures;
-import com.wakefield.wex.transport.BackgroundFailures.Job;
+import com.wakefield.wex.replication.segment.SegmentDirectory;
 import com.wakefield.wex.transport.Clock;
-import com.wakefield.wex.transport.Disk;
-import com.wakefield.wex.transport.DiskFile;
-import com.wakefield.wex.transport.DiskFile.WriteMode;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
+import com.wakefield.wex.transport.disk.Disk;
+import com.wakefield.wex.transport.disk.DiskFile;
+import com.wakefield.wex.transport.disk.DiskFile.WriteMode;
+import com.wakefield.wex.transport.node.BackgroundFailures;
+import com.wakefield.wex.transport.node.BackgroundFailures.Job;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
 

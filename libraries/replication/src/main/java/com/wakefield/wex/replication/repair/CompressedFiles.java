@@ -1,8 +1,8 @@
 package com.wakefield.wex.replication.repair;
 
-import com.wakefield.wex.replication.log.CompressedSegment;
-import com.wakefield.wex.replication.log.SegmentDirectory;
-import com.wakefield.wex.transport.DiskFile;
+import com.wakefield.wex.replication.segment.CompressedSegment;
+import com.wakefield.wex.replication.segment.SegmentDirectory;
+import com.wakefield.wex.transport.disk.DiskFile;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.LongStream;

@@ -8,7 +8,7 @@ import com.wakefield.wex.protocol.codec.SegmentRequestDecoder;
 import com.wakefield.wex.protocol.codec.SegmentRequestEncoder;
 import com.wakefield.wex.replication.BufferPool;
 import com.wakefield.wex.replication.log.CachedLog;
-import com.wakefield.wex.replication.log.RecordBuffer;
+import com.wakefield.wex.replication.segment.RecordBuffer;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
 import java.nio.ByteBuffer;

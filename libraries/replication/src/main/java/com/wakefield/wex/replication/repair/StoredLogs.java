@@ -1,16 +1,16 @@
 package com.wakefield.wex.replication.repair;
 
 import com.wakefield.wex.protocol.codec.LogKind;
-import com.wakefield.wex.replication.SnapshotStore;
 import com.wakefield.wex.replication.log.JournalCopier;
 import com.wakefield.wex.replication.log.JournalIndex;
-import com.wakefield.wex.replication.log.LogSizes;
-import com.wakefield.wex.replication.log.RecordBuffer;
-import com.wakefield.wex.replication.log.SegmentDirectory;
-import com.wakefield.wex.replication.log.SegmentFiles;
-import com.wakefield.wex.transport.Disk;
-import com.wakefield.wex.transport.DiskFile;
-import com.wakefield.wex.transport.DiskTree;
+import com.wakefield.wex.replication.segment.LogSizes;
+import com.wakefield.wex.replication.segment.RecordBuffer;
+import com.wakefield.wex.replication.segment.SegmentDirectory;
+import com.wakefield.wex.replication.segment.SegmentFiles;
+import com.wakefield.wex.replication.storage.SnapshotStore;
+import com.wakefield.wex.transport.disk.Disk;
+import com.wakefield.wex.transport.disk.DiskFile;
+import com.wakefield.wex.transport.disk.DiskTree;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;

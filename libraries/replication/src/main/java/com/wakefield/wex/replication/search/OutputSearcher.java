@@ -3,7 +3,7 @@ package com.wakefield.wex.replication.search;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.replication.log.OutputLog;
-import com.wakefield.wex.replication.log.SegmentFiles;
+import com.wakefield.wex.replication.segment.SegmentFiles;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
 import java.util.concurrent.CompletableFuture;

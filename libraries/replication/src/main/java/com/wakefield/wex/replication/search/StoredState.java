@@ -2,14 +2,14 @@ package com.wakefield.wex.replication.search;
 
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.LogKind;
-import com.wakefield.wex.replication.SnapshotStore;
 import com.wakefield.wex.replication.StateMachine;
 import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.replication.log.JournalReader;
-import com.wakefield.wex.replication.log.LogSizes;
 import com.wakefield.wex.replication.log.OutputAppender;
-import com.wakefield.wex.replication.log.SegmentFiles;
-import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.replication.segment.LogSizes;
+import com.wakefield.wex.replication.segment.SegmentFiles;
+import com.wakefield.wex.replication.storage.SnapshotStore;
+import com.wakefield.wex.transport.disk.Disk;
 import java.util.Optional;
 
 /** Reads a replica's state from its data directory, without the replica. Every method blocks. */

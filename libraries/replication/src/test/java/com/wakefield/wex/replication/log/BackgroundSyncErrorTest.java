@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.wakefield.wex.protocol.codec.LogKind;
-import com.wakefield.wex.transport.IoScheduler;
+import com.wakefield.wex.replication.segment.LogSizes;
+import com.wakefield.wex.replication.segment.SegmentDirectory;
+import com.wakefield.wex.replication.segment.SegmentFiles;
+import com.wakefield.wex.transport.disk.IoScheduler;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import com.wakefield.wex.transport.system.PageCacheControl;
 import com.wakefield.wex.transport.system.SystemPlatform;

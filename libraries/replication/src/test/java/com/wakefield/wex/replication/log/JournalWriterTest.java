@@ -2,11 +2,13 @@ package com.wakefield.wex.replication.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.replication.segment.LogSizes;
+import com.wakefield.wex.replication.segment.SegmentFiles;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.testsupport.Simulation;
-import com.wakefield.wex.transport.BackgroundFailures;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.node.BackgroundFailures;
 import java.time.Duration;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AutoClose;
@@ -29,7 +31,7 @@ class JournalWriterTest {
         process = simulation.getHost("host").startProcess();
         EventLoop loop = process.getLoop();
         journal = new Journal(loop, disk, SIZES, new BackgroundFailures(loop), new JournalIndex(), true);
-        syncer = new JournalSyncer(loop, disk, journal);
+        syncer = new JournalSyncer(loop, disk, journal, new OutputPacer());
         loop.addAgent(nowNs -> {
             syncer.poll(nowNs);
             return 0;

@@ -1,12 +1,17 @@
 package com.wakefield.wex.replication.log;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.replication.segment.LogSizes;
+import com.wakefield.wex.replication.segment.RecordBuffer;
+import com.wakefield.wex.replication.segment.SegmentFiles;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.testsupport.Simulation;
-import com.wakefield.wex.transport.BackgroundFailures;
-import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.disk.Disk;
+import com.wakefield.wex.transport.node.BackgroundFailures;
 import java.time.Duration;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AutoClose;
@@ -14,17 +19,21 @@ import org.junit.jupiter.api.Test;
 
 class OutputLogTest {
     private static final LogSizes SIZES = new LogSizes(4 << 20, 64 * 1024);
+    private static final LogSizes LARGE_BACKLOG_SIZES =
+            new LogSizes(SIZES.segmentLength(), SIZES.cacheLength(), SIZES.ringLength(), 4 << 20);
+    private static final int PAYLOAD_LENGTH = 1_000;
+    private static final int RECORDS_PER_MS = 10;
 
     @AutoClose
     private final Simulation simulation = new Simulation(1);
 
+    private final SimulatedProcess process = simulation.getHost("host").startProcess();
+    private final Disk disk = simulation.getHost("host").getDisk("data");
+    private final EventLoop loop = process.getLoop();
+
     @Test
     void shouldKeepTheRecordsThatOverflowTheRingWhileABackgroundWriteIsPending() {
-        SimulatedProcess process = simulation.getHost("host").startProcess();
-        Disk disk = simulation.getHost("host").getDisk("data");
-        EventLoop loop = process.getLoop();
-        OutputLog log = new OutputLog(loop, disk, SIZES, new BackgroundFailures(loop));
-        process.addExitHook(log::close);
+        OutputLog log = openLog(SIZES);
 
         appendRecords(log, 10);
         log.poll(loop.getNowNs());
@@ -32,14 +41,108 @@ class OutputLogTest {
         simulation.runFor(Duration.ofMillis(10));
 
         assertThat(log.getWrittenPosition()).isGreaterThan(SIZES.cacheLength());
+        assertIntactUpToWrittenPosition(log);
+    }
+
+    @Test
+    void shouldDeferWritesInASurgeOnlyWhileSyncsAreSlowerThanTheirMinimum() {
+        OutputLog log = openLog(LARGE_BACKLOG_SIZES);
+        log.getPacer().setSurging(true);
+        recordSyncs(log, 5);
+        appendForMs(log, 100);
+        assertThat(getBacklog(log)).isLessThan(SIZES.cacheLength());
+
+        recordSyncs(log, 10);
+        appendForMs(log, 100);
+        long deferredLength = getBacklog(log);
+        assertThat(deferredLength).isGreaterThan(100 * RECORDS_PER_MS * PAYLOAD_LENGTH);
+
+        recordSyncs(log, 5);
+        appendForMs(log, 100);
+        assertThat(getBacklog(log)).isBetween(deferredLength * 4 / 10, deferredLength * 6 / 10);
+        appendForMs(log, 120);
+        assertThat(getBacklog(log)).isLessThan(SIZES.cacheLength());
+    }
+
+    @Test
+    void shouldCacheEveryDeferredRecordAndFreeTheMemoryAfterTheSurge() {
+        OutputLog log = openDeferringLog();
+        appendForMs(log, 200);
+
+        for (long position = 0; position < log.getEndPosition(); position += LogRecord.HEADER_LENGTH + PAYLOAD_LENGTH) {
+            assertThat(log.isCached(position)).isTrue();
+            assertThat(log.getCachedRecord(position).getPosition()).isEqualTo(position);
+        }
+        assertThat(log.getWrittenPosition()).isZero();
+
+        log.getPacer().setSurging(false);
+        for (int elapsedMs = 0; elapsedMs < 500; elapsedMs++) {
+            pollForOneMs(log);
+        }
+        assertThat(getBacklog(log)).isZero();
+        assertThat(log.getCacheMemoryLength()).isLessThan(SIZES.ringLength());
+        assertIntactUpToWrittenPosition(log);
+    }
+
+    @Test
+    void shouldWriteDespiteSlowSyncsBeforeTheBacklogIsFull() {
+        OutputLog log = openDeferringLog();
+
+        for (int elapsedMs = 0; elapsedMs < 600; elapsedMs++) {
+            appendForMs(log, 1);
+            assertThat(log.isBacklogFull()).isFalse();
+        }
+
+        assertThat(log.getWrittenPosition()).isPositive();
+        assertThat(log.getCacheMemoryLength()).isLessThan(LARGE_BACKLOG_SIZES.outputBacklogLength());
+        assertIntactUpToWrittenPosition(log);
+    }
+
+    private OutputLog openLog(LogSizes sizes) {
+        OutputLog log = new OutputLog(loop, disk, sizes, new BackgroundFailures(loop));
+        process.addExitHook(log::close);
+        return log;
+    }
+
+    private OutputLog openDeferringLog() {
+        OutputLog log = openLog(LARGE_BACKLOG_SIZES);
+        log.getPacer().setSurging(true);
+        recordSyncs(log, 1);
+        recordSyncs(log, 10);
+        return log;
+    }
+
+    private void appendForMs(OutputLog log, int durationMs) {
+        for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
+            appendRecords(log, RECORDS_PER_MS);
+            pollForOneMs(log);
+        }
+    }
+
+    private void pollForOneMs(OutputLog log) {
+        log.poll(loop.getClock().getMonotonicNs());
+        simulation.runFor(Duration.ofMillis(1));
+    }
+
+    private void assertIntactUpToWrittenPosition(OutputLog log) {
         try (SegmentFiles files = new SegmentFiles(disk, log.getKind(), SIZES)) {
             assertThat((long) new RecordBuffer(SIZES.segmentLength()).load(files, 0, log.getWrittenPosition()))
                     .isEqualTo(log.getWrittenPosition());
         }
     }
 
+    private static long getBacklog(OutputLog log) {
+        return log.getEndPosition() - log.getWrittenPosition();
+    }
+
+    private static void recordSyncs(OutputLog log, int latencyMs) {
+        for (int index = 0; index < 100; index++) {
+            log.getPacer().recordSync(MILLISECONDS.toNanos(latencyMs));
+        }
+    }
+
     private static void appendRecords(OutputLog log, int recordCount) {
-        UnsafeBuffer payload = new UnsafeBuffer(new byte[1_000]);
+        UnsafeBuffer payload = new UnsafeBuffer(new byte[PAYLOAD_LENGTH]);
         for (int index = 0; index < recordCount; index++) {
             log.append(payload, 0, payload.capacity());
         }

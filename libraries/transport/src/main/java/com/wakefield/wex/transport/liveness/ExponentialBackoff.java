@@ -44,12 +44,16 @@ public final class ExponentialBackoff {
         delayNs = minDelayNs;
     }
 
+    public boolean hasDelayPassed(long nowNs) {
+        return nowNs >= nextAttemptNs;
+    }
+
     /**
      * Returns whether the delay since the last attempt has passed, and if so counts a new one. The delay starts again
      * at its minimum once no attempt has been needed for its maximum.
      */
     public boolean tryStartAttempt(long nowNs) {
-        if (nowNs < nextAttemptNs) {
+        if (!hasDelayPassed(nowNs)) {
             return false;
         }
         if (nowNs - maxDelayNs > nextAttemptNs) {

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.MetricSink;
+import com.wakefield.wex.transport.metrics.MetricSink;
 import java.util.Arrays;
 
 /**

@@ -10,6 +10,8 @@ public record Move(Reason reason, String cause) {
     public enum Reason {
         /** The other node is clearly healthier. */
         SLOW,
+        /** This node is saturated, and the other has far less load. */
+        SATURATED,
         /** The other node reaches peers that this one does not. */
         UNREACHABLE,
         /** Members have found the other node dead or silent. */

@@ -1,8 +1,8 @@
 package com.wakefield.wex.transport.liveness;
 
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.EventRecorder.Kind;
-import com.wakefield.wex.transport.MetricSink;
+import com.wakefield.wex.transport.metrics.EventRecorder.Kind;
+import com.wakefield.wex.transport.metrics.MetricSink;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;

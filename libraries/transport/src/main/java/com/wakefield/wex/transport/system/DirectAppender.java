@@ -1,7 +1,7 @@
 package com.wakefield.wex.transport.system;
 
 import com.sun.nio.file.ExtendedOpenOption;
-import com.wakefield.wex.transport.DiskFile;
+import com.wakefield.wex.transport.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

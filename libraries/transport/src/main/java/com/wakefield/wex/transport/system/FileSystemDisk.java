@@ -2,9 +2,9 @@ package com.wakefield.wex.transport.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.wakefield.wex.transport.Disk;
-import com.wakefield.wex.transport.DiskFile;
-import com.wakefield.wex.transport.DiskTree;
+import com.wakefield.wex.transport.disk.Disk;
+import com.wakefield.wex.transport.disk.DiskFile;
+import com.wakefield.wex.transport.disk.DiskTree;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;

@@ -1,7 +1,7 @@
 package com.wakefield.wex.transport.system;
 
-import com.wakefield.wex.transport.DiskFile;
-import com.wakefield.wex.transport.WriteBackException;
+import com.wakefield.wex.transport.disk.DiskFile;
+import com.wakefield.wex.transport.disk.WriteBackException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

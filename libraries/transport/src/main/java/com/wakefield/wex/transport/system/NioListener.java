@@ -2,10 +2,10 @@ package com.wakefield.wex.transport.system;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.wakefield.wex.transport.DescriptorBudget;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.Network;
 import com.wakefield.wex.transport.Socket;
+import com.wakefield.wex.transport.auth.DescriptorBudget;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

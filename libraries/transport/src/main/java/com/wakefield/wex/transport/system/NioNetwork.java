@@ -1,9 +1,9 @@
 package com.wakefield.wex.transport.system;
 
-import com.wakefield.wex.transport.DescriptorBudget;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.Network;
 import com.wakefield.wex.transport.Socket;
+import com.wakefield.wex.transport.auth.DescriptorBudget;
 import com.wakefield.wex.transport.datagram.DatagramSocket;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -2,10 +2,10 @@ package com.wakefield.wex.transport.system;
 
 import static java.util.Objects.requireNonNull;
 
-import com.wakefield.wex.transport.DescriptorBudget;
 import com.wakefield.wex.transport.FatalException;
 import com.wakefield.wex.transport.Network;
 import com.wakefield.wex.transport.Socket;
+import com.wakefield.wex.transport.auth.DescriptorBudget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -176,11 +176,13 @@ final class NioSocket implements Socket, Runnable {
     }
 
     @Override
-    public boolean mayHaveInput() {
+    public int countUnreadBytes() {
         try {
-            return isConnecting() || getChannel().socket().getInputStream().available() > 0;
+            return isConnecting()
+                    ? Integer.MAX_VALUE
+                    : getChannel().socket().getInputStream().available();
         } catch (IOException e) {
-            return true;
+            return Integer.MAX_VALUE;
         }
     }
 

@@ -8,6 +8,7 @@ import com.wakefield.wex.transport.Platform;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -25,6 +26,12 @@ public final class SystemPlatform implements Platform {
     private final Network network;
     private final SecureRandom random = new SecureRandom();
     private final List<ExecutorService> executors = new ArrayList<>();
+
+    /**
+     * Starts each executor's thread. A thread inherits the CPU affinity and the time slice of the one that starts it,
+     * and a node pins its event loop after it has created its first executor.
+     */
+    private final ExecutorService threadStarter = createDaemonExecutor("thread-starter");
 
     public SystemPlatform() {
         this(UnaryOperator.identity());
@@ -69,13 +76,9 @@ public final class SystemPlatform implements Platform {
 
     @Override
     public Executor createExecutor(String name) {
-        ExecutorService executor = Executors.newSingleThreadExecutor(task -> {
-            Thread thread = new Thread(task, name);
-            thread.setDaemon(true);
-            return thread;
-        });
-        // Starts the thread now. Later it would inherit the CPU that the event loop is pinned to.
-        executor.execute(() -> {});
+        ExecutorService executor = createDaemonExecutor(name);
+        CompletableFuture.runAsync(() -> executor.execute(() -> {}), threadStarter)
+                .join();
         executors.add(executor);
         return executor;
     }
@@ -84,6 +87,7 @@ public final class SystemPlatform implements Platform {
     @Override
     public void close() {
         nioNetwork.close();
+        threadStarter.shutdown();
         executors.forEach(ExecutorService::shutdown);
         try {
             for (ExecutorService executor : executors) {
@@ -92,6 +96,14 @@ public final class SystemPlatform implements Platform {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    private static ExecutorService createDaemonExecutor(String name) {
+        return Executors.newSingleThreadExecutor(task -> {
+            Thread thread = new Thread(task, name);
+            thread.setDaemon(true);
+            return thread;
+        });
     }
 
     /** Agrona would otherwise fail later, with an IllegalAccessError that names no remedy. */

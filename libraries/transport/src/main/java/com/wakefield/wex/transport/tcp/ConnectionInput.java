@@ -1,10 +1,10 @@
 package com.wakefield.wex.transport.tcp;
 
 import com.wakefield.wex.protocol.Frame;
-import com.wakefield.wex.transport.ArrivalEstimator;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Socket;
+import com.wakefield.wex.transport.timing.ArrivalEstimator;
 import java.io.IOException;
 import java.util.function.Consumer;
 

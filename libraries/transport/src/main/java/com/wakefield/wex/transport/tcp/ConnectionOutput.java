@@ -2,7 +2,6 @@ package com.wakefield.wex.transport.tcp;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import com.wakefield.wex.transport.OutputBuffer;
 import com.wakefield.wex.transport.Socket;
 import java.io.IOException;
 import java.util.Comparator;
@@ -35,6 +34,7 @@ public final class ConnectionOutput {
     private @Nullable FrameCompressor compressor;
     private @Nullable Consumer<OutputBuffer> writeListener;
     private FlushScheduler.Group group;
+    private boolean isCompressionOptional;
     private boolean flushScheduled;
     private boolean blocked;
     private boolean closed;
@@ -102,6 +102,10 @@ public final class ConnectionOutput {
         group = scheduler.getGroup(true);
     }
 
+    public void makeCompressionOptional() {
+        isCompressionOptional = true;
+    }
+
     public void setWriteListener(Consumer<OutputBuffer> listener) {
         writeListener = listener;
     }
@@ -128,7 +132,7 @@ public final class ConnectionOutput {
         if (writeListener != null) {
             writeListener.accept(buffer);
         }
-        if (compressor != null && bytesSinceLastWrite >= FrameCompressor.MIN_RUN_LENGTH) {
+        if (compressor != null && bytesSinceLastWrite >= FrameCompressor.MIN_RUN_LENGTH && !isCpuBottleneck()) {
             buffer.compressLastFrames(bytesSinceLastWrite, compressor);
         }
         bytesSinceLastWrite = 0;
@@ -193,5 +197,10 @@ public final class ConnectionOutput {
     void runScheduledFlush() {
         flushScheduled = false;
         flush();
+    }
+
+    /** A full socket shows that bandwidth is the bottleneck, however late the loop is. */
+    private boolean isCpuBottleneck() {
+        return isCompressionOptional && !blocked && scheduler.isLoopLate();
     }
 }

@@ -53,6 +53,10 @@ public final class FlushScheduler {
                 + ordinaryGroup.flushDueOutputs(Math.max(MIN_SLICE_NS, workNs / 4));
     }
 
+    boolean isLoopLate() {
+        return loop.isLate();
+    }
+
     long getNowNs() {
         return loop.getNowNs();
     }
@@ -86,8 +90,8 @@ public final class FlushScheduler {
             int flushedCount = selectDueOutputs();
             boolean hasUnexaminedOutputs = dueOutputs.size() == MAX_RANKED_COUNT;
             long startNs = loop.getNowNs();
-            // A long backlog shows that the loop cannot afford short iterations. Up to half of it is written at once.
-            int minCount = flushedCount + dueOutputs.size() * dueOutputs.size() / (2 * MAX_RANKED_COUNT);
+            // A backlog of unranked outputs shows that the loop cannot afford short iterations.
+            int minCount = flushedCount + (hasUnexaminedOutputs ? MAX_RANKED_COUNT / 2 : 0);
             while (!dueOutputs.isEmpty() && (flushedCount < minCount || loop.getNowNs() - startNs < sliceNs)) {
                 flushOutput(dueOutputs.remove());
                 flushedCount++;

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.MetricSink;
+import com.wakefield.wex.transport.metrics.MetricSink;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
@@ -57,6 +57,10 @@ public final class OrderLimits {
     public void recordRefusal(RefusalCause cause, long deadlineNs) {
         getRefusalCount(loop.getNowNs() > deadlineNs ? RefusalCause.DEADLINE : cause)
                 .increment();
+    }
+
+    public long countRefusals(RefusalCause cause) {
+        return getRefusalCount(cause).get();
     }
 
     public void collectMetrics(MetricSink sink) {

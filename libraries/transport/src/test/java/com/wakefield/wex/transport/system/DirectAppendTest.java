@@ -2,8 +2,8 @@ package com.wakefield.wex.transport.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.transport.DiskFile;
-import com.wakefield.wex.transport.DiskFile.WriteMode;
+import com.wakefield.wex.transport.disk.DiskFile;
+import com.wakefield.wex.transport.disk.DiskFile.WriteMode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

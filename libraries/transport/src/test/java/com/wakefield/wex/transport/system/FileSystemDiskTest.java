@@ -3,8 +3,8 @@ package com.wakefield.wex.transport.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.wakefield.wex.transport.Disk;
-import com.wakefield.wex.transport.DiskFile;
+import com.wakefield.wex.transport.disk.Disk;
+import com.wakefield.wex.transport.disk.DiskFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

@@ -3,12 +3,11 @@ package com.wakefield.wex.fix.inquiry;
 import com.wakefield.wex.admin.inquiry.OrderEvents;
 import com.wakefield.wex.admin.inquiry.OrderQuery;
 import com.wakefield.wex.fix.state.FixState;
-import com.wakefield.wex.fix.state.MessageSearch;
 import com.wakefield.wex.protocol.codec.LogKind;
-import com.wakefield.wex.replication.log.LogSizes;
-import com.wakefield.wex.replication.log.SegmentFiles;
 import com.wakefield.wex.replication.search.StoredState;
-import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.replication.segment.LogSizes;
+import com.wakefield.wex.replication.segment.SegmentFiles;
+import com.wakefield.wex.transport.disk.Disk;
 
 /** A shard's state, read from a node's data directory without the node. Every method blocks. */
 public final class StoredFixShard implements AutoCloseable {

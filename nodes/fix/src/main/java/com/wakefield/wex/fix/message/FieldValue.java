@@ -3,11 +3,9 @@ package com.wakefield.wex.fix.message;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.wakefield.wex.fix.dictionary.FieldType;
-import java.time.Month;
-import java.time.Year;
 import java.util.Objects;
 
-/** A reusable view of one field of a received message. No conversion keeps state, allocates or rounds. */
+/** A reusable view of one field of a received message. No conversion allocates or rounds. */
 public final class FieldValue implements CharSequence {
     /** The result of a conversion if the text has the wrong syntax. */
     static final long MALFORMED = Long.MIN_VALUE;
@@ -15,18 +13,15 @@ public final class FieldValue implements CharSequence {
     /** The result of {@link #parseDecimal} for a well-formed number that is negative, too large or too precise. */
     static final int OUT_OF_RANGE = -1;
 
-    private static final int DATE_LENGTH = "YYYYMMDD".length();
-    private static final int MAX_FRACTION_DIGITS = 12;
-    private static final int MILLI_DIGITS = 3;
-    private static final int DAYS_BEFORE_1970 = 719_162;
-
     private final byte[] bytes;
+    private final TimeParser timeParser;
     private int tag;
     private int offset;
     private int length;
 
-    FieldValue(byte[] bytes) {
+    FieldValue(byte[] bytes, TimeParser timeParser) {
         this.bytes = bytes;
+        this.timeParser = timeParser;
     }
 
     void wrap(int newTag, int newOffset, int newLength) {
@@ -77,12 +72,7 @@ public final class FieldValue implements CharSequence {
     }
 
     boolean containsNul() {
-        for (int index = offset; index < offset + length; index++) {
-            if (bytes[index] == 0) {
-                return true;
-            }
-        }
-        return false;
+        return AsciiWords.findByte(bytes, offset, offset + length, '\0') < offset + length;
     }
 
     void copyTo(byte[] destination) {
@@ -96,7 +86,7 @@ public final class FieldValue implements CharSequence {
             case BOOLEAN -> length == 1 && (bytes[offset] == 'Y' || bytes[offset] == 'N');
             case INTEGER -> parseInteger() != MALFORMED;
             case DECIMAL -> parseDecimal(0) != MALFORMED;
-            case DATE -> length == DATE_LENGTH && parseEpochDay() != MALFORMED;
+            case DATE -> timeParser.isDate(offset, length);
             case TIMESTAMP -> parseEpochMilli() != MALFORMED;
         };
     }
@@ -155,66 +145,6 @@ public final class FieldValue implements CharSequence {
 
     /** Returns YYYYMMDD-HH:MM:SS with an optional fraction as milliseconds since 1970, or {@link #MALFORMED}. */
     long parseEpochMilli() {
-        if (length < MessageWriter.TIMESTAMP_SECONDS_LENGTH
-                || bytes[offset + 8] != '-'
-                || bytes[offset + 11] != ':'
-                || bytes[offset + 14] != ':') {
-            return MALFORMED;
-        }
-        long epochDay = parseEpochDay();
-        int hour = parseTwoDigits(9);
-        int minute = parseTwoDigits(12);
-        int second = parseTwoDigits(15);
-        int milli = parseFractionAsMillis();
-        // Second 60 is a leap second.
-        if (epochDay == MALFORMED || (hour | minute | second | milli) < 0 || hour > 23 || minute > 59 || second > 60) {
-            return MALFORMED;
-        }
-        return (((epochDay * 24 + hour) * 60 + minute) * 60 + second) * 1_000 + milli;
-    }
-
-    /** Converts the first eight characters. {@code LocalDate} would allocate, and throw for an invalid date. */
-    private long parseEpochDay() {
-        int century = parseTwoDigits(0);
-        int yearOfCentury = parseTwoDigits(2);
-        int monthNumber = parseTwoDigits(4);
-        int day = parseTwoDigits(6);
-        int year = 100 * century + yearOfCentury;
-        if ((century | yearOfCentury) < 0 || year < 1 || monthNumber < 1 || monthNumber > 12 || day < 1) {
-            return MALFORMED;
-        }
-        Month month = Month.of(monthNumber);
-        boolean isLeapYear = Year.isLeap(year);
-        if (day > month.length(isLeapYear)) {
-            return MALFORMED;
-        }
-        int earlierYears = year - 1;
-        long daysBeforeYear = 365L * earlierYears + earlierYears / 4 - earlierYears / 100 + earlierYears / 400;
-        return daysBeforeYear - DAYS_BEFORE_1970 + (month.firstDayOfYear(isLeapYear) - 1) + (day - 1);
-    }
-
-    /** Returns -1 if the fraction is malformed. */
-    private int parseFractionAsMillis() {
-        int pointOffset = offset + MessageWriter.TIMESTAMP_SECONDS_LENGTH;
-        int digitCount = offset + length - pointOffset - 1;
-        if (digitCount >= 0 && (bytes[pointOffset] != '.' || digitCount == 0 || digitCount > MAX_FRACTION_DIGITS)) {
-            return -1;
-        }
-        int milli = 0;
-        for (int index = 0; index < Math.max(digitCount, MILLI_DIGITS); index++) {
-            int digit = index < digitCount ? bytes[pointOffset + 1 + index] - '0' : 0;
-            if (digit < 0 || digit > 9) {
-                return -1;
-            }
-            milli = index < MILLI_DIGITS ? 10 * milli + digit : milli;
-        }
-        return milli;
-    }
-
-    /** Returns -1 unless both characters are digits. */
-    private int parseTwoDigits(int index) {
-        int tens = bytes[offset + index] - '0';
-        int ones = bytes[offset + index + 1] - '0';
-        return (tens | ones | (9 - tens) | (9 - ones)) < 0 ? -1 : 10 * tens + ones;
+        return timeParser.parseEpochMilli(offset, length);
     }
 }

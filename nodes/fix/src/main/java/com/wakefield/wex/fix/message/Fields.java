@@ -21,6 +21,7 @@ public final class Fields {
     private static final short REPEATED = -1;
 
     private final byte[] bytes;
+    private final TimeParser timeParser;
     // A field's index plus one. Searching the message for each tag would cost more than parsing it.
     private final short[] ordinalsByTag = new short[DICTIONARY.getTagLimit()];
     private FieldValue[] values = {};
@@ -31,6 +32,7 @@ public final class Fields {
 
     Fields(byte[] bytes) {
         this.bytes = bytes;
+        this.timeParser = new TimeParser(bytes);
     }
 
     /**
@@ -221,10 +223,8 @@ public final class Fields {
         }
         tag = digitsStart == start ? tag : -tag;
         int valueStart = offset + 1;
-        int valueEnd = DICTIONARY.findLengthTag(tag) == 0 ? valueStart : findDataEnd(tag, valueStart, end);
-        while (bytes[valueEnd] != MessageWriter.SOH) {
-            valueEnd++;
-        }
+        int searchStart = DICTIONARY.findLengthTag(tag) == 0 ? valueStart : findDataEnd(tag, valueStart, end);
+        int valueEnd = AsciiWords.findByte(bytes, searchStart, end, MessageWriter.SOH);
         addField(tag, valueStart, valueEnd - valueStart);
         return valueEnd + 1;
     }
@@ -245,7 +245,8 @@ public final class Fields {
         if (count == values.length) {
             FieldValue[] previous = values;
             values = new FieldValue[2 * count + 1];
-            Arrays.setAll(values, index -> index < previous.length ? previous[index] : new FieldValue(bytes));
+            Arrays.setAll(
+                    values, index -> index < previous.length ? previous[index] : new FieldValue(bytes, timeParser));
         }
         values[count++].wrap(tag, offset, length);
         if (isIndexed(tag)) {

@@ -21,7 +21,8 @@ public final class MessageReader {
     private static final int INCOMPLETE = -1;
     private static final int GARBLED = -2;
 
-    private final byte[] bytes = new byte[MAX_PREFIX_LENGTH + MAX_BODY_LENGTH + MessageWriter.TRAILER_LENGTH];
+    private final byte[] bytes =
+            new byte[MAX_PREFIX_LENGTH + MAX_BODY_LENGTH + MessageWriter.TRAILER_LENGTH + Long.BYTES];
     private final Fields fields = new Fields(bytes);
     // Of the message that findMessageEnd has found.
     private int bodyLength;
@@ -51,7 +52,7 @@ public final class MessageReader {
             int length = end - input.position();
             int bodyEnd = length - MessageWriter.TRAILER_LENGTH;
             input.get(bytes, 0, length);
-            if (MessageWriter.computeChecksum(bytes, 0, bodyEnd) == statedChecksum
+            if (AsciiWords.sumBytes(bytes, 0, bodyEnd) == statedChecksum
                     && fields.parse(bodyEnd - bodyLength, bodyEnd)) {
                 listener.onMessage(fields);
             } else {

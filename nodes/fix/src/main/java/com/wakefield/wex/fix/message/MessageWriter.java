@@ -27,14 +27,13 @@ public final class MessageWriter {
     static final int TIMESTAMP_SECONDS_LENGTH = "YYYYMMDD-HH:MM:SS".length();
 
     private static final int BODY_OFFSET = 32;
-    private static final int CHECKSUM_MASK = 0xff;
 
     /** For each tag, its digits and the equals sign, with the first character in the lowest byte. */
     private static final long[] PACKED_TAGS = IntStream.range(0, FixDictionary.INSTANCE.getTagLimit())
             .mapToLong(MessageWriter::packTag)
             .toArray();
 
-    private final byte[] bytes = new byte[BODY_OFFSET + MessageReader.MAX_BODY_LENGTH + Long.BYTES];
+    private final byte[] bytes = new byte[BODY_OFFSET + MessageReader.MAX_BODY_LENGTH + TRAILER_LENGTH + Long.BYTES];
     private final UnsafeBuffer buffer = new UnsafeBuffer(bytes);
     private final ByteBuffer result = ByteBuffer.wrap(bytes);
     private final FIXTimestamp timestamp = new FIXTimestamp();
@@ -103,19 +102,11 @@ public final class MessageWriter {
         int bodyLength = offset - BODY_OFFSET;
         int start = buffer.putNaturalIntAsciiFromEnd(bodyLength, BODY_OFFSET - 1) - PREFIX.length;
         System.arraycopy(PREFIX, 0, bytes, start, PREFIX.length);
-        int checksum = computeChecksum(bytes, start, offset);
+        int checksum = AsciiWords.sumBytes(bytes, start, offset);
         appendInteger(FIX44Tags.CheckSum)
                 .appendPaddedInteger('=', checksum, 1_000)
                 .appendChar(SOH);
         return result.limit(offset).position(start);
-    }
-
-    static int computeChecksum(byte[] message, int start, int end) {
-        int sum = 0;
-        for (int index = start; index < end; index++) {
-            sum += message[index];
-        }
-        return sum & CHECKSUM_MASK;
     }
 
     /** Adds the non-negative {@code numerator} divided by {@code powerOfTen}, with all of its decimals. */
@@ -127,10 +118,7 @@ public final class MessageWriter {
     void addPaddedText(int tag, DirectBuffer source, int sourceOffset, int maxLength) {
         startField(tag);
         source.getBytes(sourceOffset, bytes, offset, maxLength);
-        offset += maxLength;
-        while (bytes[offset - 1] == 0) {
-            offset--;
-        }
+        offset = AsciiWords.findByte(bytes, offset, offset + maxLength, '\0');
     }
 
     /** Extends the value of the last field. */
@@ -141,14 +129,23 @@ public final class MessageWriter {
 
     /** Extends the value of the last field. */
     MessageWriter appendInteger(long value) {
-        offset += buffer.putLongAscii(offset, value);
-        return this;
+        if (value < 0 || value >= AsciiWords.NUMBER_LIMIT) {
+            offset += buffer.putLongAscii(offset, value);
+            return this;
+        }
+        long digits = AsciiWords.formatDigits((int) value);
+        return appendPackedText(digits >>> (AsciiWords.countLeadingZeros(digits) * Byte.SIZE));
     }
 
     /** Extends the value of the last field. */
+    @SuppressWarnings("deprecation") // That method encodes as ISO 8859-1, and is the only one that does not allocate.
     MessageWriter appendString(CharSequence text) {
-        for (int index = 0; index < text.length(); index++) {
-            bytes[offset + index] = (byte) text.charAt(index);
+        if (text instanceof String string) {
+            string.getBytes(0, string.length(), bytes, offset);
+        } else {
+            for (int index = 0; index < text.length(); index++) {
+                bytes[offset + index] = (byte) text.charAt(index);
+            }
         }
         offset += text.length();
         return this;
@@ -167,7 +164,7 @@ public final class MessageWriter {
     }
 
     private MessageWriter appendPackedText(long text) {
-        buffer.putLong(offset, text, LITTLE_ENDIAN);
+        AsciiWords.putWord(bytes, offset, text);
         offset += Long.BYTES - Long.numberOfLeadingZeros(text) / Byte.SIZE;
         return this;
     }

@@ -2,13 +2,13 @@ package com.wakefield.wex.fix.session;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.replication.consensus.Replica;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.QueueDelayController;
-import com.wakefield.wex.transport.RoundTripEstimator;
-import com.wakefield.wex.transport.StageLatencies.Stage;
+import com.wakefield.wex.transport.metrics.StageLatencies.Stage;
 import com.wakefield.wex.transport.timing.OrderLimits;
+import com.wakefield.wex.transport.timing.QueueDelayController;
 import com.wakefield.wex.transport.timing.RefusalCause;
+import com.wakefield.wex.transport.timing.RoundTripEstimator;
 import org.agrona.collections.LongArrayQueue;
 
 /**
@@ -17,9 +17,11 @@ import org.agrona.collections.LongArrayQueue;
  * deadline only.
  */
 final class AdmissionControl {
-    // After an order has expired, the sessions that send most are refused early, which costs half as much.
-    // Otherwise iterations stay so long that every session's orders expire.
+    // An order that expires after its save costs as much as an accepted one. So for a while after that has happened,
+    // orders are refused early enough to leave time for their later waits, first in the sessions that send most.
     private static final long OVERLOAD_DURATION_NS = MILLISECONDS.toNanos(100);
+    private static final long OVERLOAD_MAX_QUEUED_NS = MILLISECONDS.toNanos(3);
+    private static final long OVERLOAD_LARGE_BATCH_MAX_QUEUED_NS = MILLISECONDS.toNanos(2);
     private static final int FAIR_BATCH_SIZE = 8;
 
     private final EventLoop loop;
@@ -38,7 +40,7 @@ final class AdmissionControl {
     private long endPosition;
     private long savedWaitNs;
     private long savedDeadlineNs;
-    private long lastExpiryNs;
+    private long overloadEndNs = Long.MIN_VALUE;
 
     AdmissionControl(EventLoop loop, Replica<?> replica, OrderLimits limits) {
         this.loop = loop;
@@ -61,9 +63,6 @@ final class AdmissionControl {
         if (latencyNs >= 0) {
             saveLatency.addSample(latencyNs, runningNs);
         }
-        if (loop.getNowNs() - lastExpiryNs > OVERLOAD_DURATION_NS) {
-            journalDelay.onQueueEmpty();
-        }
     }
 
     /**
@@ -74,11 +73,16 @@ final class AdmissionControl {
         long deadlineNs = arrivalNs + limits.getMaxDelayNs();
         boolean isRefused = getOldestEntryAgeNs() > limits.getMaxDelayNs()
                 || limits.computeQueuedNs(limits.measureWaitNs(0, waitStartNs), deadlineNs)
-                        > journalDelay.getMaxQueuedNs(batchIndex >= FAIR_BATCH_SIZE);
+                        > getMaxQueuedNs(batchIndex);
         if (isRefused) {
             limits.recordRefusal(RefusalCause.JOURNAL, deadlineNs);
         }
         return isRefused;
+    }
+
+    /** Returns whether the later orders of a batch that has waited since {@code waitStartNs} would get busy. */
+    boolean isBatchExpired(long waitStartNs) {
+        return limits.measureWaitNs(0, waitStartNs) > getMaxQueuedNs(FAIR_BATCH_SIZE);
     }
 
     void onRequestAppended(long arrivalNs, long waitStartNs) {
@@ -116,10 +120,16 @@ final class AdmissionControl {
         long queuedNs = limits.computeQueuedNs(waitNs, savedDeadlineNs);
         if (queuedNs > OrderLimits.MAX_QUEUED_NS) {
             limits.recordRefusal(RefusalCause.JOURNAL, savedDeadlineNs);
-            lastExpiryNs = loop.getNowNs();
-            journalDelay.onOrderExpired();
+            overloadEndNs = loop.getNowNs() + OVERLOAD_DURATION_NS;
         }
         return queuedNs;
+    }
+
+    private long getMaxQueuedNs(int batchIndex) {
+        if (loop.getNowNs() > overloadEndNs) {
+            return OrderLimits.MAX_QUEUED_NS;
+        }
+        return batchIndex < FAIR_BATCH_SIZE ? OVERLOAD_MAX_QUEUED_NS : OVERLOAD_LARGE_BATCH_MAX_QUEUED_NS;
     }
 
     private long getOldestEntryAgeNs() {

@@ -3,7 +3,7 @@ package com.wakefield.wex.fix.session;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.wakefield.wex.fix.message.FieldValue;
 import com.wakefield.wex.fix.message.SessionMessages;
-import com.wakefield.wex.fix.state.UnconfirmedReports;
+import com.wakefield.wex.fix.store.UnconfirmedReports;
 import com.wakefield.wex.transport.Timer;
 import org.jspecify.annotations.Nullable;
 

@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
-import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.fix.connection.FixTls;
+import com.wakefield.wex.fix.connection.FixTransport;
 import com.wakefield.wex.fix.message.Fields;
 import com.wakefield.wex.fix.message.InvalidFieldException;
 import com.wakefield.wex.fix.message.MessageFormatter;
@@ -12,11 +14,11 @@ import com.wakefield.wex.fix.message.MessageReader;
 import com.wakefield.wex.fix.message.SessionMessages;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
-import com.wakefield.wex.transport.ArrivalEstimator;
 import com.wakefield.wex.transport.ByteConnection;
 import com.wakefield.wex.transport.Socket;
 import com.wakefield.wex.transport.Timer;
 import com.wakefield.wex.transport.auth.CredentialLease;
+import com.wakefield.wex.transport.timing.ArrivalEstimator;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,7 +41,7 @@ final class FixConnection implements ByteConnection.Handler, MessageReader.Liste
     FixConnection(SessionServer server, Socket socket, ArrivalEstimator arrivalEstimator, @Nullable FixTls tls) {
         this.server = server;
         this.transport = new FixTransport(server.getLoop(), socket, arrivalEstimator, tls, this);
-        transport.setQuota(server.getReadQuota());
+        transport.setReadScheduler(server.getReadScheduler());
         this.logonTimer =
                 server.getLoop().createTimer(() -> disconnect("no Logon within " + LOGON_TIMEOUT_SECONDS + " s"));
         logonTimer.schedule(SECONDS.toNanos(LOGON_TIMEOUT_SECONDS));

@@ -1,7 +1,7 @@
 package com.wakefield.wex.fix.session;
 
 import com.wakefield.wex.admin.activity.ActivityMeter;
-import com.wakefield.wex.transport.MetricSink;
+import com.wakefield.wex.transport.metrics.MetricSink;
 
 /** What a FIX gateway has counted since its start. */
 public final class FixCounters {

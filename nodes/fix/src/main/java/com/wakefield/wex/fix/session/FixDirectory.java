@@ -3,12 +3,12 @@ package com.wakefield.wex.fix.session;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.MemberRules;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.config.accounts.MemberRules;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.config.directory.SymbolDirectory;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Symbols;

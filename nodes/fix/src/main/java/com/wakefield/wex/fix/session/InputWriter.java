@@ -2,8 +2,8 @@ package com.wakefield.wex.fix.session;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.wakefield.wex.config.Account;
-import com.wakefield.wex.fix.state.FixFormat;
+import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.fix.message.FixFormat;
 import com.wakefield.wex.fix.state.FixState;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
@@ -23,7 +23,7 @@ import com.wakefield.wex.protocol.codec.FixSessionInputEncoder;
 import com.wakefield.wex.protocol.codec.FixUpgradeInputEncoder;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.ReportType;
-import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.replication.consensus.Replica;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;

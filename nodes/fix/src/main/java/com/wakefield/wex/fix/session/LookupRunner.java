@@ -2,7 +2,7 @@ package com.wakefield.wex.fix.session;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.accounts.Account;
 import com.wakefield.wex.fix.state.RefusedClOrdIdSearch;
 import com.wakefield.wex.fix.state.SessionState;
 import com.wakefield.wex.transport.Timer;

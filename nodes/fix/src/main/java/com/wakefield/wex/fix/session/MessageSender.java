@@ -3,10 +3,11 @@ package com.wakefield.wex.fix.session;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.fix.connection.FixTransport;
 import com.wakefield.wex.fix.message.MessageFormatter;
-import com.wakefield.wex.fix.state.MessageStore;
 import com.wakefield.wex.fix.state.StoredMessageReader;
+import com.wakefield.wex.fix.store.MessageStore;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;

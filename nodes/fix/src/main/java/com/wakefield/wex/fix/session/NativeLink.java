@@ -6,8 +6,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.client.GatewayFinder;
 import com.wakefield.wex.client.failover.GatewayWatchdog;
-import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.LinkErrors;
+import com.wakefield.wex.config.accounts.Account;
 import com.wakefield.wex.fix.state.SessionState;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.Frame;
@@ -35,9 +35,9 @@ import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.Endpoint;
-import com.wakefield.wex.transport.LinkProber;
 import com.wakefield.wex.transport.Timer;
 import com.wakefield.wex.transport.liveness.ExponentialBackoff;
+import com.wakefield.wex.transport.liveness.LinkProber;
 import com.wakefield.wex.transport.timing.OrderLimits;
 import java.util.BitSet;
 import java.util.stream.IntStream;
@@ -78,7 +78,7 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
     private final GatewayWatchdog watchdog;
     private final ExponentialBackoff backoff = ExponentialBackoff.createForRetries();
     private final GatewayFinder gatewayFinder;
-    private final LostOrders lostOrders;
+    private final UnansweredOrders unansweredOrders;
     private final int maxBacklogBytes;
     private final OrderRequestEncoder requestEncoder = new OrderRequestEncoder();
 
@@ -109,7 +109,7 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
         this.watchdog = new GatewayWatchdog(server.getLoop(), this);
         this.gatewayFinder = new GatewayFinder(
                 server.getLoop(), server.getDirectory().getNativeCredentials(account), this::moveToGateway);
-        this.lostOrders = new LostOrders(server.getInputs(), account.session());
+        this.unansweredOrders = new UnansweredOrders(server.getInputs(), account.session());
         this.firstReplay = new FirstReplay(server.getLoop(), server.getInputs(), account.session());
         this.maxBacklogBytes =
                 account.protocol().isTrading() ? InputWriter.MAX_BACKLOG_BYTES : MAX_DROP_COPY_BACKLOG_BYTES;
@@ -212,7 +212,7 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
         retryTimer.cancel();
         reconnectTimer.cancel();
         gatewayFinder.stopQueries();
-        lostOrders.clear();
+        unansweredOrders.clear();
         if (prober != null) {
             prober.stop();
             prober = null;
@@ -226,6 +226,8 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
     @Override
     public void onOpen(Connection opened) {
         if (account.protocol().isTrading()) {
+            // An order must not wait behind the writes to members, where the queue limit does not count it.
+            opened.prioritize();
             prober = new LinkProber(server.getLoop(), opened, () -> {});
             prober.start();
         }
@@ -266,7 +268,7 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
                 requireNonNull(prober).onReply(reply.timeNs(), reply.maxQueuedNs(), source.getArrivalNs());
             }
             case FixSymbolRouteDecoder.TEMPLATE_ID ->
-                lostOrders.onRouteConfirmed(
+                unansweredOrders.onRouteConfirmed(
                         frame.decode(new FixSymbolRouteDecoder()).symbol());
             case TimeReplyDecoder.TEMPLATE_ID -> watchdog.onTimeReply(frame.decode(new TimeReplyDecoder()));
             case MoveSessionDecoder.TEMPLATE_ID -> onMoveRequest(frame.getPayloadText(new MoveSessionDecoder()));
@@ -352,10 +354,10 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
             if (Requests.isCancel(request.action())) {
                 send(request, Attributes.NONE, firstLoginNumber, 0, OrderLimits.NO_DEADLINE);
             } else {
-                lostOrders.add(request);
+                unansweredOrders.add(request);
             }
         });
-        answerLostOrders(IntStream.range(0, replayEndsByPartition.length)
+        answerUnansweredOrders(IntStream.range(0, replayEndsByPartition.length)
                 .filter(partition -> !replayingPartitions.get(partition)));
         server.onMessage(state);
     }
@@ -368,20 +370,21 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
         firstReplay.onProgress(partition, isReplayed);
         if (isReplayed) {
             replayingPartitions.clear(partition);
-            answerLostOrders(IntStream.of(partition));
+            answerUnansweredOrders(IntStream.of(partition));
         }
     }
 
-    private void answerLostOrders(IntStream partitions) {
+    private void answerUnansweredOrders(IntStream partitions) {
         if (loggedIn && replayingPartitions.isEmpty()) {
             server.getInputs().appendCaughtUp(account.session(), firstRequestId);
-            lostOrders.clear();
+            unansweredOrders.clear();
             firstReplay.onCaughtUp();
         } else if (loggedIn) {
             if (!hasReplayedDay()) {
                 firstReplay.journalWhenComplete();
             }
-            partitions.forEach(partition -> lostOrders.onPartitionReplayed(requireNonNull(connection), partition));
+            partitions.forEach(
+                    partition -> unansweredOrders.onPartitionReplayed(requireNonNull(connection), partition));
         }
     }
 

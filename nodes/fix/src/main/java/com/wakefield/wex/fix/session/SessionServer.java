@@ -5,25 +5,27 @@ import static java.util.stream.Collectors.groupingBy;
 
 import com.wakefield.wex.admin.DeliveryOperations.Backlog;
 import com.wakefield.wex.admin.DeliveryOperations.StreamEnd;
-import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.fix.connection.FixTls;
+import com.wakefield.wex.fix.connection.ReadScheduler;
+import com.wakefield.wex.fix.message.FixFormat;
 import com.wakefield.wex.fix.message.MessageFormatter;
 import com.wakefield.wex.fix.message.MessageReader;
 import com.wakefield.wex.fix.message.MessageValidator;
 import com.wakefield.wex.fix.message.RequestParser;
-import com.wakefield.wex.fix.state.BlockLoader;
-import com.wakefield.wex.fix.state.FixFormat;
 import com.wakefield.wex.fix.state.FixState;
 import com.wakefield.wex.fix.state.SessionState;
 import com.wakefield.wex.fix.state.StartDayInputs;
+import com.wakefield.wex.fix.store.BlockLoader;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
-import com.wakefield.wex.replication.Replica;
-import com.wakefield.wex.transport.ArrivalEstimator;
+import com.wakefield.wex.replication.consensus.Replica;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Socket;
-import com.wakefield.wex.transport.UnauthenticatedConnections;
+import com.wakefield.wex.transport.auth.UnauthenticatedConnections;
+import com.wakefield.wex.transport.timing.ArrivalEstimator;
 import com.wakefield.wex.transport.timing.OrderLimits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -52,7 +54,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     private final ShardLimits limits;
 
     private final AdmissionControl admission;
-    private final ReadQuota readQuota;
+    private final ReadScheduler readScheduler;
     private final FixCounters counters;
     private final BlockLoader blockLoader;
     private final ListStepScheduler listSteps;
@@ -87,7 +89,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
         this.inputs = new InputWriter(replica);
         this.limits = new ShardLimits(state, maxStateBytes);
         this.admission = new AdmissionControl(loop, replica, orderLimits);
-        this.readQuota = new ReadQuota(loop);
+        this.readScheduler = new ReadScheduler(loop, admission::isBatchExpired);
         this.requestParser =
                 new RequestParser(day.tradingDay(), symbol -> getDirectory().isListed(symbol));
         this.directory = directory;
@@ -128,6 +130,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
         for (int count = 0; count < senderCount; count++) {
             scheduledSenders.remove().sendMessages();
         }
+        readScheduler.selectReaders();
         return senderCount + inputs.takeAppendedCount();
     }
 
@@ -293,8 +296,8 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
         return admission;
     }
 
-    ReadQuota getReadQuota() {
-        return readQuota;
+    ReadScheduler getReadScheduler() {
+        return readScheduler;
     }
 
     FixDirectory getDirectory() {

@@ -1,5 +1,6 @@
 package com.wakefield.wex.fix.state;
 
+import com.wakefield.wex.fix.orders.FingerprintSet;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.FixAliasInputDecoder;
 import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;

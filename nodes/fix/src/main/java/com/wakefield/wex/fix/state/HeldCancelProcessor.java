@@ -1,5 +1,7 @@
 package com.wakefield.wex.fix.state;
 
+import com.wakefield.wex.fix.message.FixFormat;
+import com.wakefield.wex.fix.orders.ClOrdIds;
 import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;

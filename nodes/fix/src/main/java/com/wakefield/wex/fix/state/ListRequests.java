@@ -10,7 +10,7 @@ import java.io.IOException;
 public final class ListRequests {
     final DeferredInputs inputs = new DeferredInputs();
 
-    /** That of {@link OrderTable#scanFirstOrderIds}, or the last symbol that was sent. */
+    /** That of {@code OrderTable.scanFirstOrderIds}, or the last symbol that was sent. */
     long cursor;
 
     /** The first ID of a matching order, or 0. It is sent once it is known whether another follows. */

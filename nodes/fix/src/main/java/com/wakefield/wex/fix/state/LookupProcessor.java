@@ -2,6 +2,8 @@ package com.wakefield.wex.fix.state;
 
 import com.wakefield.wex.fix.message.FixReason;
 import com.wakefield.wex.fix.message.RequestParser;
+import com.wakefield.wex.fix.orders.Order;
+import com.wakefield.wex.fix.orders.UsedClOrdIds;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.FixAliasInputDecoder;
 import com.wakefield.wex.protocol.codec.FixLookupInputDecoder;

@@ -1,5 +1,6 @@
 package com.wakefield.wex.fix.state;
 
+import com.wakefield.wex.fix.memory.Arena;
 import com.wakefield.wex.transport.Worker;
 import java.util.function.Supplier;
 

@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import com.wakefield.wex.fix.message.FixFormat;
 import com.wakefield.wex.fix.message.SessionMessages;
+import com.wakefield.wex.fix.orders.Order;
+import com.wakefield.wex.fix.store.Routes;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.FixCopiedMessageEncoder;

@@ -4,6 +4,7 @@ import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.wakefield.wex.client.StreamPositions;
 import com.wakefield.wex.fix.message.ExecIds;
 import com.wakefield.wex.fix.message.SessionMessages;
+import com.wakefield.wex.fix.store.UnconfirmedReports;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.StreamSegmentsDecoder;

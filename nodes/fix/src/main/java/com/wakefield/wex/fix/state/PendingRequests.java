@@ -1,5 +1,10 @@
 package com.wakefield.wex.fix.state;
 
+import com.wakefield.wex.fix.memory.Arena;
+import com.wakefield.wex.fix.memory.LongTable;
+import com.wakefield.wex.fix.orders.ClOrdIdSet;
+import com.wakefield.wex.fix.orders.ClOrdIds;
+import com.wakefield.wex.fix.orders.UsedClOrdIds;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.codec.Action;

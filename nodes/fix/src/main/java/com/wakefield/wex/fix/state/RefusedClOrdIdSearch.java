@@ -1,5 +1,7 @@
 package com.wakefield.wex.fix.state;
 
+import com.wakefield.wex.fix.store.BlockCache;
+import com.wakefield.wex.fix.store.BlockLoader;
 import com.wakefield.wex.protocol.LogRecord;
 import java.util.Arrays;
 import org.agrona.collections.Long2LongHashMap;

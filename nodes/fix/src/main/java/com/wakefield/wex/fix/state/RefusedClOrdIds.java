@@ -1,5 +1,10 @@
 package com.wakefield.wex.fix.state;
 
+import com.wakefield.wex.fix.memory.Arena;
+import com.wakefield.wex.fix.memory.LongTable;
+import com.wakefield.wex.fix.memory.PagedLongArray;
+import com.wakefield.wex.fix.orders.FingerprintSet;
+import com.wakefield.wex.fix.store.MessageStore;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -12,7 +17,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * oldest first, each as its fingerprint and its first order ID.
  *
  * <p>If the order has not been replayed yet, a <i>target digest</i> stands in for its first order ID; see
- * {@link UnresolvedAliases}. A digest is negative, and such a ClOrdID counts as superseded at once.
+ * {@code UnresolvedAliases}. A digest is negative, and such a ClOrdID counts as superseded at once.
  */
 final class RefusedClOrdIds {
     static final int ORDER_ID_OFFSET = Long.BYTES;

@@ -4,6 +4,17 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.wakefield.wex.client.StreamPosition;
 import com.wakefield.wex.client.StreamPositions;
+import com.wakefield.wex.fix.memory.Arena;
+import com.wakefield.wex.fix.orders.FillLog;
+import com.wakefield.wex.fix.orders.Order;
+import com.wakefield.wex.fix.orders.OrderTable;
+import com.wakefield.wex.fix.orders.SideCancels;
+import com.wakefield.wex.fix.orders.UnresolvedAliases;
+import com.wakefield.wex.fix.orders.UnsentCancels;
+import com.wakefield.wex.fix.orders.UsedClOrdIds;
+import com.wakefield.wex.fix.store.EventIndex;
+import com.wakefield.wex.fix.store.MessageStore;
+import com.wakefield.wex.fix.store.Routes;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
@@ -275,8 +286,7 @@ public final class SessionState {
     }
 
     /** Unlike {@link #getOwnOrders}, this never changes the state. */
-    @Nullable
-    Order findOwnOrder(long firstOrderId) {
+    public @Nullable Order findOwnOrder(long firstOrderId) {
         OrderTable orders = ordersBySession.get(identity.session());
         return orders == null ? null : orders.findByFirstOrderId(firstOrderId);
     }

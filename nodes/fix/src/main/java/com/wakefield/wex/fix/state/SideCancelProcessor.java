@@ -3,7 +3,12 @@ package com.wakefield.wex.fix.state;
 import static java.util.Objects.requireNonNull;
 
 import com.wakefield.wex.fix.message.FixReason;
-import com.wakefield.wex.fix.state.UnsentCancels.Batch;
+import com.wakefield.wex.fix.orders.ClOrdIdSet;
+import com.wakefield.wex.fix.orders.Order;
+import com.wakefield.wex.fix.orders.OrderTable;
+import com.wakefield.wex.fix.orders.SideCancels;
+import com.wakefield.wex.fix.orders.SideIndex;
+import com.wakefield.wex.fix.orders.UnsentCancels.Batch;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;

@@ -1,5 +1,6 @@
 package com.wakefield.wex.fix.state;
 
+import com.wakefield.wex.fix.message.FixFormat;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.FixStartDayInputEncoder;

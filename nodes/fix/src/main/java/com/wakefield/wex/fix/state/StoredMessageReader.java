@@ -3,6 +3,9 @@ package com.wakefield.wex.fix.state;
 import static java.util.Objects.requireNonNull;
 
 import com.wakefield.wex.fix.message.ExecIds;
+import com.wakefield.wex.fix.store.BlockLoader;
+import com.wakefield.wex.fix.store.BlockReader;
+import com.wakefield.wex.fix.store.MessageStore;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.FixCopiedMessageDecoder;
 import com.wakefield.wex.protocol.codec.FixOrderMessageDecoder;

@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
+import com.wakefield.wex.fix.message.FixFormat;
 import com.wakefield.wex.fix.message.SessionMessages;
-import com.wakefield.wex.fix.state.FillLog.Fill;
+import com.wakefield.wex.fix.orders.FillLog.Fill;
+import com.wakefield.wex.fix.orders.Order;
+import com.wakefield.wex.fix.orders.OrderTable;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.FixOrderDecoder;
 import com.wakefield.wex.protocol.codec.FixOrderEncoder;

@@ -3,6 +3,7 @@ package com.wakefield.wex.fix.state;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.fix.store.MessageStore;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.ProtocolVersion;

@@ -1,7 +1,7 @@
 package com.wakefield.wex.gateway.balancing;
 
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
@@ -40,6 +40,7 @@ final class BalancerPeer implements ConnectionHandler {
     private long replyExpiryNs = Long.MIN_VALUE;
     private long lastQueryNs;
     private long returnNs;
+    private int maxUnsharedLoginCount;
 
     BalancerPeer(EventLoop loop, NodeConfig node, Credentials credentials) {
         this.loop = loop;
@@ -72,13 +73,17 @@ final class BalancerPeer implements ConnectionHandler {
         return borrowedSessions;
     }
 
-    void borrowSessions(BitSet sessions) {
+    /** A gateway that {@code isIdle} keeps {@code sessions} unless others log in too. */
+    void borrowSessions(BitSet sessions, boolean isIdle) {
+        maxUnsharedLoginCount = isIdle ? sessions.cardinality() : 0;
         borrowedSessions.or(sessions);
         returnNs = loop.getNowNs() + Timeouts.DEFAULTS.maxMoveIntervalNs();
     }
 
-    boolean isReturnDue(boolean isOverloaded) {
-        return !borrowedSessions.isEmpty() && (isOverloaded || loop.getNowNs() >= returnNs);
+    boolean isReturnDue(boolean isOverloaded, int loginCount) {
+        return !borrowedSessions.isEmpty()
+                && loginCount > maxUnsharedLoginCount
+                && (isOverloaded || loop.getNowNs() >= returnNs);
     }
 
     /**
@@ -101,7 +106,7 @@ final class BalancerPeer implements ConnectionHandler {
 
     /** {@code onAccepted} runs if the peer takes {@code sessions}. */
     void requestTransfer(
-            BitSet sessions, long moveThresholdNs, long requestsPerSecond, boolean isReturn, Runnable onAccepted) {
+            BitSet sessions, long moveThresholdNs, long requestsPerSecond, boolean isPermanent, Runnable onAccepted) {
         if (connector != null && connector.getConnection().isOpen()) {
             acceptanceListener = onAccepted;
             UnsafeBuffer payload = new UnsafeBuffer(sessions.toByteArray());
@@ -110,7 +115,7 @@ final class BalancerPeer implements ConnectionHandler {
                     .append(new TransferRequestEncoder(), payload, 0, payload.capacity())
                     .moveThresholdNs(moveThresholdNs)
                     .requestsPerSecond(requestsPerSecond)
-                    .isReturn(Booleans.encode(isReturn));
+                    .isPermanent(Booleans.encode(isPermanent));
         }
     }
 

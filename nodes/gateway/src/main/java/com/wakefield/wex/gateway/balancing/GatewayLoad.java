@@ -19,6 +19,13 @@ record GatewayLoad(long requestsPerSecond, int loginCount) {
         return requestsPerSecond > MAX_COMBINED_REQUESTS_PER_SECOND;
     }
 
+    /** Returns the share of these requests that would make {@code other} equal, or 0 if the difference is small. */
+    double computeExcessShare(GatewayLoad other) {
+        return 3 * other.requestsPerSecond < 2 * requestsPerSecond
+                ? (requestsPerSecond - other.requestsPerSecond) / (2.0 * requestsPerSecond)
+                : 0;
+    }
+
     /** An idle gateway takes any load, since another has carried it alone. */
     boolean hasRoomFor(GatewayLoad added) {
         return isIdle()

@@ -2,6 +2,7 @@ package com.wakefield.wex.gateway.balancing;
 
 import com.wakefield.wex.transport.Endpoint;
 import java.util.BitSet;
+import java.util.Map;
 
 /** What a {@link SessionBalancer} needs of its own gateway. */
 public interface LocalGateway {
@@ -10,6 +11,14 @@ public interface LocalGateway {
 
     /** Returns the number of requests since its start. */
     long getRequestCount();
+
+    /** Returns the number of orders that it has refused for their wait in a member's socket. */
+    long getSocketRefusalCount();
+
+    /** Returns the number of {@code OrderCredit} messages that it has sent. */
+    long getCreditCount();
+
+    Map<Integer, Long> countRequestsBySession();
 
     int getLoginCount();
 

@@ -1,8 +1,8 @@
 package com.wakefield.wex.gateway.balancing;
 
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.HealthQueryDecoder;
@@ -11,30 +11,37 @@ import com.wakefield.wex.protocol.codec.TransferAcceptedEncoder;
 import com.wakefield.wex.protocol.codec.TransferRequestDecoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.MetricSink;
 import com.wakefield.wex.transport.liveness.ExponentialBackoff;
 import com.wakefield.wex.transport.liveness.HealthMeter;
 import com.wakefield.wex.transport.liveness.Move;
 import com.wakefield.wex.transport.liveness.MoveLog;
 import com.wakefield.wex.transport.liveness.Timeouts;
+import com.wakefield.wex.transport.metrics.MetricSink;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the sessions of a slow gateway together to a clearly healthier one, preferably an idle one. The two agree on
  * each transfer, so no coordinator is needed: the receiver checks its own current health and load, and then takes no
  * other sessions until these have arrived. A receiver that had sessions of its own gives these back once their gateway
- * has recovered, or as soon as a surge finds two gateways' sessions on one.
+ * has recovered, or as soon as a surge finds two gateways' sessions on one. A saturated gateway gives a part of its
+ * sessions, for good, to the one with the least load.
  */
 public final class SessionBalancer {
     private static final Move RECOVERY = new Move(Move.Reason.RETURN, "that gateway has recovered");
     private static final Move OVERLOAD =
             new Move(Move.Reason.RETURN, "it has no room for that gateway's sessions any more");
+    private static final Move SATURATION =
+            new Move(Move.Reason.SATURATED, "it is saturated, and that gateway has far less load");
+
+    /** Another gateway may be idle only because its members have yet to log in. */
     private static final Comparator<BalancerPeer> PREFERENCE = Comparator.comparing(
                     (BalancerPeer peer) -> !peer.getLoad().isIdle())
+            .thenComparing(peer -> !(peer.getLoad().isIdle() && peer.getNode().isSpareGateway()))
             .thenComparingLong(BalancerPeer::getMachineDelayNs);
 
     private final EventLoop loop;
@@ -44,6 +51,11 @@ public final class SessionBalancer {
     private final HealthMeter healthMeter;
     private final ExponentialBackoff moveBackoff = ExponentialBackoff.createForMoves();
     private final List<BalancerPeer> peers = new ArrayList<>();
+    private final SaturationDetector saturation = new SaturationDetector();
+
+    /** From the first signs of a saturation until its end. */
+    private @Nullable SessionRates sessionRates;
+
     private long requestsPerSecond;
     private long sampledRequestCount;
     private long sampleNs;
@@ -108,7 +120,7 @@ public final class SessionBalancer {
     }
 
     private long getOfferedDelayNs() {
-        return gateway.isReady() && loop.getNowNs() >= reservedUntilNs
+        return gateway.isReady() && loop.getNowNs() >= reservedUntilNs && !saturation.mayBeSaturated()
                 ? healthMeter.getExpectedDelayNs()
                 : HealthMeter.UNKNOWN_DELAY_NS;
     }
@@ -119,8 +131,8 @@ public final class SessionBalancer {
         frame.getBuffer().getBytes(frame.getPayloadOffset(request), payload);
         BitSet sessions = BitSet.valueOf(payload);
         GatewayLoad load = new GatewayLoad(requestsPerSecond, gateway.getLoginCount());
-        boolean isReturn = Booleans.decode(request.isReturn());
-        boolean isAccepted = isReturn
+        boolean isPermanent = Booleans.decode(request.isPermanent());
+        boolean isAccepted = isPermanent
                 ? getOfferedDelayNs() != HealthMeter.UNKNOWN_DELAY_NS
                 : getOfferedDelayNs() < request.moveThresholdNs()
                         && load.hasRoomFor(new GatewayLoad(request.requestsPerSecond(), sessions.cardinality()));
@@ -131,8 +143,8 @@ public final class SessionBalancer {
         reservedUntilNs = loop.getNowNs() + Timeouts.DEFAULTS.minMoveIntervalNs();
         // If the load is what makes a gateway slow, it must not be passed on as fast by the next one.
         moveBackoff.tryStartAttempt(loop.getNowNs());
-        if (!isReturn && !load.isIdle()) {
-            findPeer(peerName).ifPresent(peer -> peer.borrowSessions(sessions));
+        if (!isPermanent && !(load.isIdle() && node.isSpareGateway())) {
+            findPeer(peerName).ifPresent(peer -> peer.borrowSessions(sessions, load.isIdle()));
         }
     }
 
@@ -145,6 +157,7 @@ public final class SessionBalancer {
             return;
         }
         updateRequestRate();
+        saturation.addSample(gateway);
         long upperBoundNs = healthMeter.getUpperBoundNs();
         boolean mayBeSlow = gateway.getLoginCount() > 0
                 && upperBoundNs != HealthMeter.UNKNOWN_DELAY_NS
@@ -152,13 +165,21 @@ public final class SessionBalancer {
         boolean isOverloaded = new GatewayLoad(requestsPerSecond, gateway.getLoginCount()).isExcessive();
         for (int index = 0; index < peers.size(); index++) {
             BalancerPeer peer = peers.get(index);
-            peer.pollQueries(mayBeSlow || peer.isReturnDue(isOverloaded));
-            if (peer.isReturnDue(isOverloaded)) {
+            boolean isReturnDue = peer.isReturnDue(isOverloaded, gateway.getLoginCount());
+            peer.pollQueries(mayBeSlow || isReturnDue || saturation.mayBeSaturated());
+            if (isReturnDue) {
                 returnSessions(peer, isOverloaded);
             }
         }
         if (mayBeSlow) {
             moveSessionsIfSlower();
+        }
+        if (!saturation.mayBeSaturated()) {
+            sessionRates = null;
+        } else if (sessionRates == null) {
+            sessionRates = new SessionRates(gateway.countRequestsBySession());
+        } else if (saturation.isSaturated() && moveBackoff.hasDelayPassed(loop.getNowNs())) {
+            shedSessions(sessionRates);
         }
     }
 
@@ -188,6 +209,36 @@ public final class SessionBalancer {
         }
     }
 
+    /** Any machine is better than a refusal, so a clearly slower one is only the last choice. */
+    private void shedSessions(SessionRates rates) {
+        GatewayLoad load = new GatewayLoad(requestsPerSecond, gateway.getLoginCount());
+        BalancerPeer target = null;
+        for (BalancerPeer peer : peers) {
+            if (peer.getMachineDelayNs() != HealthMeter.UNKNOWN_DELAY_NS
+                    && load.computeExcessShare(peer.getLoad()) > 0
+                    && (target == null || isBetterForShedding(peer, target))) {
+                target = peer;
+            }
+        }
+        if (target != null) {
+            BitSet sessions =
+                    rates.selectSessions(gateway.countRequestsBySession(), load.computeExcessShare(target.getLoad()));
+            sessions.and(gateway.findMovableSessions());
+            transferSessions(target, sessions, SATURATION);
+        }
+    }
+
+    private static boolean isBetterForShedding(BalancerPeer peer, BalancerPeer other) {
+        if (HealthMeter.isClearlySlower(peer.getMachineDelayNs(), other.getMachineDelayNs())) {
+            return false;
+        }
+        long rate = peer.getLoad().requestsPerSecond();
+        long otherRate = other.getLoad().requestsPerSecond();
+        return HealthMeter.isClearlySlower(other.getMachineDelayNs(), peer.getMachineDelayNs())
+                || rate < otherRate
+                || (rate == otherRate && PREFERENCE.compare(peer, other) < 0);
+    }
+
     private long getMoveThresholdNs(BalancerPeer target) {
         return target.getLoad().isIdle() ? healthMeter.getMoveThresholdNs() : healthMeter.getLargeGainThresholdNs();
     }
@@ -206,10 +257,10 @@ public final class SessionBalancer {
         if (sessions.isEmpty() || !moveBackoff.tryStartAttempt(loop.getNowNs())) {
             return;
         }
-        boolean isReturn = move.reason() == Move.Reason.RETURN;
-        target.requestTransfer(sessions, getMoveThresholdNs(target), requestsPerSecond, isReturn, () -> {
+        boolean isPermanent = move.reason() != Move.Reason.SLOW;
+        target.requestTransfer(sessions, getMoveThresholdNs(target), requestsPerSecond, isPermanent, () -> {
             // A gateway with sessions of its own returns these, and must see this one's recovery.
-            if (!isReturn && target.getLoad().isIdle()) {
+            if (!isPermanent && target.getLoad().isIdle()) {
                 healthMeter.onWorkMoved();
             }
             target.getBorrowedSessions().clear();

@@ -4,12 +4,12 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.Conflation;
-import com.wakefield.wex.config.Listing;
 import com.wakefield.wex.config.directory.SymbolDirectory;
+import com.wakefield.wex.config.market.Listing;
 import com.wakefield.wex.marketdata.quota.Quota;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.MetricSink;
+import com.wakefield.wex.transport.metrics.MetricSink;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;

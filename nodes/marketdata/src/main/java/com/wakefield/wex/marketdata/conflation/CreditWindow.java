@@ -67,7 +67,7 @@ public final class CreditWindow {
     }
 
     public boolean hasCredit() {
-        return sentPosition - acknowledgedPosition < (allowsOverdraft() ? windowBytes * 3 / 2 : windowBytes)
+        return sentPosition - acknowledgedPosition < (allowsOverdraft() ? windowBytes * 4 / 3 : windowBytes)
                 && (activePacer == null || activePacer.hasCredit());
     }
 
@@ -172,7 +172,7 @@ public final class CreditWindow {
         return pacer == null ? BACKLOG_ROUND_TRIP_NS : pacer.getBacklogRoundTripNs();
     }
 
-    /** Half a window more keeps the updates flowing until a lost ping or pong has been repeated. */
+    /** A third of a window more keeps the updates flowing until a lost ping or pong has been repeated. */
     private boolean allowsOverdraft() {
         return usesDatagrams && activePacer == null && !backlogged && !wasBacklogged;
     }

@@ -2,7 +2,7 @@ package com.wakefield.wex.marketdata.conflation;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.wakefield.wex.transport.DescriptorBudget;
+import com.wakefield.wex.transport.auth.DescriptorBudget;
 
 /**
  * The most that one publisher or relay accepts on its conflated feeds, binary and WebSocket together.

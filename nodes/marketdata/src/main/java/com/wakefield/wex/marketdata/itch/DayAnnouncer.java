@@ -6,13 +6,13 @@ import com.wakefield.wex.matching.OrderBook;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.MarketStatus;
-import com.wakefield.wex.protocol.ReservedCommandIds;
-import com.wakefield.wex.protocol.UtcOffsets;
 import com.wakefield.wex.protocol.auction.HaltReason;
 import com.wakefield.wex.protocol.codec.AuditInputDecoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
 import com.wakefield.wex.protocol.codec.PreOpenInputDecoder;
 import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
+import com.wakefield.wex.protocol.control.ReservedCommandIds;
+import com.wakefield.wex.protocol.control.UtcOffsets;
 
 /**
  * Decides the system events, the directory and the trading actions of the ITCH feed. A trading action tells whether a

@@ -1,6 +1,6 @@
 package com.wakefield.wex.marketdata.itch;
 
-import com.wakefield.wex.protocol.UtcOffsets;
+import com.wakefield.wex.protocol.control.UtcOffsets;
 
 /**
  * What the ITCH feed has announced of the trading day. The matcher does not keep it.

@@ -1,9 +1,9 @@
 package com.wakefield.wex.marketdata.itch;
 
-import com.wakefield.wex.config.ClusterDay;
-import com.wakefield.wex.transport.ChecksummedFiles;
-import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.config.cluster.ClusterDay;
 import com.wakefield.wex.transport.Worker;
+import com.wakefield.wex.transport.disk.ChecksummedFiles;
+import com.wakefield.wex.transport.disk.Disk;
 import java.io.DataInput;
 import java.io.IOException;
 import java.io.UncheckedIOException;

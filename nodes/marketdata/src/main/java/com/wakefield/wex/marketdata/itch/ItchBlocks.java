@@ -1,6 +1,6 @@
 package com.wakefield.wex.marketdata.itch;
 
-import com.wakefield.wex.config.ClusterDay;
+import com.wakefield.wex.config.cluster.ClusterDay;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 

@@ -1,8 +1,8 @@
 package com.wakefield.wex.marketdata.itch;
 
-import com.wakefield.wex.config.ClusterDay;
-import com.wakefield.wex.protocol.UtcOffsets;
-import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.config.cluster.ClusterDay;
+import com.wakefield.wex.protocol.control.UtcOffsets;
+import com.wakefield.wex.transport.disk.Disk;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

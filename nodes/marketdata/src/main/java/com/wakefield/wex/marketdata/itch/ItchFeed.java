@@ -1,10 +1,10 @@
 package com.wakefield.wex.marketdata.itch;
 
 import com.wakefield.wex.admin.DeliveryOperations.ItchReaders;
-import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.matching.OrderBook;
 import com.wakefield.wex.protocol.Frame;
@@ -12,9 +12,9 @@ import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.auction.AuctionType;
 import com.wakefield.wex.protocol.codec.Side;
-import com.wakefield.wex.transport.ClientDrain;
-import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.disk.Disk;
+import com.wakefield.wex.transport.node.ClientDrain;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

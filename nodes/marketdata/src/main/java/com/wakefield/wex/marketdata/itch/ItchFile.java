@@ -6,8 +6,8 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
-import com.wakefield.wex.transport.Disk;
-import com.wakefield.wex.transport.DiskFile;
+import com.wakefield.wex.transport.disk.Disk;
+import com.wakefield.wex.transport.disk.DiskFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
@@ -93,10 +93,7 @@ final class ItchFile implements AutoCloseable {
         }
     }
 
-    /**
-     * Appends the sealed {@code block}, whatever its position and limit. While {@code surging}, CPU time counts for
-     * more than space.
-     */
+    /** Appends the sealed {@code block}, whatever its position and limit. */
     void appendBlock(ByteBuffer block) {
         block.duplicate().clear().get(appendedBlock);
         int length = compressor.compressByteArray(appendedFrame, 0, MAX_FRAME_LENGTH, appendedBlock, 0, BLOCK_LENGTH);

@@ -2,7 +2,7 @@ package com.wakefield.wex.marketdata.itch;
 
 import static com.wakefield.wex.marketdata.itch.ItchBlocks.BLOCK_LENGTH;
 
-import com.wakefield.wex.transport.IoScheduler;
+import com.wakefield.wex.transport.disk.IoScheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

@@ -4,9 +4,9 @@ import static com.wakefield.wex.marketdata.itch.ItchBlocks.BLOCK_LENGTH;
 import static com.wakefield.wex.marketdata.itch.ItchBlocks.HEADER_LENGTH;
 import static java.util.Objects.requireNonNull;
 
-import com.wakefield.wex.transport.Disk;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
+import com.wakefield.wex.transport.disk.Disk;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

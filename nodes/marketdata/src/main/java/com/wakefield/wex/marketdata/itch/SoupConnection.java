@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.admin.DeliveryOperations.ItchReaderState;
-import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.accounts.Account;
 import com.wakefield.wex.marketdata.quota.Quota;
 import com.wakefield.wex.transport.ByteConnection;
 import com.wakefield.wex.transport.EventLoop;

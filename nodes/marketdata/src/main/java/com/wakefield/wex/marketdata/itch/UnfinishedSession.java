@@ -3,10 +3,10 @@ package com.wakefield.wex.marketdata.itch;
 import static com.wakefield.wex.marketdata.itch.ItchBlocks.BLOCK_LENGTH;
 import static com.wakefield.wex.marketdata.itch.ItchBlocks.HEADER_LENGTH;
 
-import com.wakefield.wex.config.ClusterDay;
+import com.wakefield.wex.config.cluster.ClusterDay;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.LogRecord;
-import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.transport.disk.Disk;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

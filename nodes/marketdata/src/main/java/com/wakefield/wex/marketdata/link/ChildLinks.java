@@ -12,7 +12,10 @@ import java.util.List;
 
 /** Passes a node's changed books to its child relays as soon as it has them, so that each tier adds little delay. */
 public final class ChildLinks implements Agent {
-    /** Bounds the packet rate of a relay that gets books from many partitions. */
+    /**
+     * Bounds the packet rate of a relay that gets books from many partitions. The flush policy delays nothing at these
+     * write rates; see journal/flush-policy.md.
+     */
     private static final long MIN_SEND_INTERVAL_NS = MILLISECONDS.toNanos(1);
 
     private final EventLoop loop;

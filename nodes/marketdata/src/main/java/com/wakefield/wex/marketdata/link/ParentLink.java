@@ -9,7 +9,7 @@ import com.wakefield.wex.client.feed.MoveSchedule;
 import com.wakefield.wex.client.feed.PartitionSet;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.LinkErrors;
-import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.marketdata.conflation.BookSource;
 import com.wakefield.wex.marketdata.conflation.BookTopics;
 import com.wakefield.wex.marketdata.conflation.Conflator;
@@ -25,8 +25,8 @@ import com.wakefield.wex.protocol.codec.SymbolListDecoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.StageLatencies.Stage;
 import com.wakefield.wex.transport.Timer;
+import com.wakefield.wex.transport.metrics.StageLatencies.Stage;
 import java.util.BitSet;
 import java.util.List;
 import org.agrona.collections.LongArrayList;
@@ -48,9 +48,6 @@ public final class ParentLink {
 
     /** How long either end of a link waits at most before it sends a heartbeat. */
     public static final long HEARTBEAT_INTERVAL_NS = MILLISECONDS.toNanos(50);
-
-    /** Without a return to the planned parent, children would collect at the parents that started first. */
-    private static final long REBALANCE_INTERVAL_NS = MILLISECONDS.toNanos(2_000);
 
     /** A topic's subscription changes at most this often, which costs a parent about as much as a changing book. */
     private static final long MIN_SUBSCRIBE_INTERVAL_NS = MILLISECONDS.toNanos(10);
@@ -120,7 +117,7 @@ public final class ParentLink {
                 cluster.tradingDay(),
                 FAILOVER,
                 new ConnectorHandler());
-        loop.createTimer(connector::returnToFirstServer).scheduleRepeating(REBALANCE_INTERVAL_NS);
+        new ParentSelector(loop, connector).start();
         loop.createTimer(this::checkLagAndSendHeartbeat).scheduleRepeating(HEARTBEAT_INTERVAL_NS);
     }
 

@@ -3,7 +3,7 @@ package com.wakefield.wex.marketdata.mold;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.wakefield.wex.config.feed.MoldChannelConfig;
+import com.wakefield.wex.config.cluster.MoldChannelConfig;
 import com.wakefield.wex.marketdata.itch.SoupClient;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;

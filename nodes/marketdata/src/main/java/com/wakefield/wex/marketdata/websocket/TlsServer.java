@@ -1,6 +1,6 @@
 package com.wakefield.wex.marketdata.websocket;
 
-import com.wakefield.wex.transport.HandshakeScheduler;
+import com.wakefield.wex.transport.auth.HandshakeScheduler;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 

@@ -7,31 +7,31 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.client.feed.Conflation;
 import com.wakefield.wex.client.feed.MoveSchedule;
-import com.wakefield.wex.config.AccessProtocol;
-import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.Service;
-import com.wakefield.wex.marketdata.Readiness;
+import com.wakefield.wex.config.accounts.AccessProtocol;
+import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.marketdata.conflation.Conflator;
 import com.wakefield.wex.marketdata.conflation.EncodingCache;
 import com.wakefield.wex.marketdata.conflation.FeedLimits;
 import com.wakefield.wex.marketdata.conflation.FeedQuotas;
+import com.wakefield.wex.marketdata.conflation.Readiness;
 import com.wakefield.wex.marketdata.conflation.SubscriberSession;
 import com.wakefield.wex.marketdata.conflation.SubscriptionRequests;
 import com.wakefield.wex.marketdata.conflation.UpdateSink;
 import com.wakefield.wex.marketdata.directory.DirectoryAccess;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
-import com.wakefield.wex.transport.ClientDrain;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.HandshakeScheduler;
 import com.wakefield.wex.transport.Network;
-import com.wakefield.wex.transport.OutputBuffer;
 import com.wakefield.wex.transport.Socket;
 import com.wakefield.wex.transport.Timer;
-import com.wakefield.wex.transport.UnauthenticatedConnections;
 import com.wakefield.wex.transport.auth.CredentialLease;
+import com.wakefield.wex.transport.auth.HandshakeScheduler;
+import com.wakefield.wex.transport.auth.UnauthenticatedConnections;
+import com.wakefield.wex.transport.node.ClientDrain;
+import com.wakefield.wex.transport.tcp.OutputBuffer;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import java.security.MessageDigest;
 import java.util.LinkedHashSet;
@@ -41,7 +41,6 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +59,7 @@ public final class WebSocketFeedServer {
     private final Conflator conflator;
     private final int tradingDay;
     private final BooleanSupplier hasFresherSibling;
+    private final UpdateJsonEncoder updateEncoder = new UpdateJsonEncoder();
     private final EncodingCache encodings;
     private final @Nullable TlsServer tls;
     private final UnauthenticatedConnections<WebSocketConnection> unauthenticated =
@@ -83,8 +83,7 @@ public final class WebSocketFeedServer {
         this.hasFresherSibling = hasFresherSibling;
         this.loop = loop;
         this.conflator = conflator;
-        this.encodings = new EncodingCache(
-                conflator.getTopics(), (symbol, book) -> new UnsafeBuffer(FeedJson.encodeBook(symbol, book)));
+        this.encodings = new EncodingCache(conflator.getTopics(), updateEncoder::encodeBook);
         this.tls = cluster.tls()
                 .createServerContext(Service.WEBSOCKET)
                 .map(context -> new TlsServer(context, new HandshakeScheduler(loop, "websocket-tls")))
@@ -247,8 +246,8 @@ public final class WebSocketFeedServer {
 
         @Override
         public void sendConfirmation(long timeNs) {
-            connection.appendText(new UnsafeBuffer(
-                    FeedJson.encodeConfirmation(timeNs, requireNonNull(session).getExtraIntervalMs())));
+            connection.appendText(updateEncoder.encodeConfirmation(
+                    timeNs, requireNonNull(session).getExtraIntervalMs()));
         }
 
         @Override

@@ -3,8 +3,8 @@ package com.wakefield.wex.marketdata.conflation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.client.feed.Conflation;
-import com.wakefield.wex.config.Listing;
-import com.wakefield.wex.config.Listings;
+import com.wakefield.wex.config.market.Listing;
+import com.wakefield.wex.config.market.Listings;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
 import com.wakefield.wex.testsupport.SimulatedProcess;

@@ -8,7 +8,7 @@ import com.wakefield.wex.protocol.codec.OpenOrdersPageEncoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.ScanOpenOrdersDecoder;
 import com.wakefield.wex.protocol.order.OpenOrderRecords;
-import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.replication.consensus.Replica;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import java.util.BitSet;
@@ -18,8 +18,8 @@ import java.util.BitSet;
  * encryption would take several times as long, and their garbage would pause the replica.
  */
 public final class OpenOrderScanner implements ConnectionHandler {
-    /** 256 KiB of the matcher's memory, and at most 196 KiB of output. */
-    private static final int RECORDS_PER_PAGE = 4_096;
+    /** 128 KiB of the matcher's memory, and at most 98 KiB of output. */
+    private static final int RECORDS_PER_PAGE = 2_048;
 
     private final Replica<PartitionState> replica;
     private final OpenOrderRecords orders = new OpenOrderRecords();

@@ -5,8 +5,8 @@ import com.wakefield.wex.admin.inquiry.OrderEvent;
 import com.wakefield.wex.admin.inquiry.OrderEvents;
 import com.wakefield.wex.admin.inquiry.OrderQuery;
 import com.wakefield.wex.partition.PartitionState;
-import com.wakefield.wex.partition.ReportBlock;
-import com.wakefield.wex.partition.SessionReports;
+import com.wakefield.wex.partition.reports.ReportBlock;
+import com.wakefield.wex.partition.reports.SessionReports;
 import com.wakefield.wex.protocol.DeltaCodec;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ReportListener;
@@ -14,26 +14,30 @@ import com.wakefield.wex.protocol.codec.OpenOrderDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.order.OpenOrderRecords;
-import com.wakefield.wex.replication.log.SegmentFiles;
+import com.wakefield.wex.replication.segment.SegmentFiles;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers an {@link OrderQuery} from one session's blocks of the output log. It needs no index of its own: times and
- * new order IDs ascend, so a binary search finds the first group of blocks. The cursor is the index of a group.
+ * Answers an {@link OrderQuery} from one session's blocks of the output log. Times and new order IDs ascend, so a
+ * binary search finds the first group of blocks. The {@link OrderIdIndex} excludes most later ones. The cursor is the
+ * index of a group.
  */
 public final class ReportSearch {
     /** Half a million reports, which take about half a second. */
     private static final int MAX_GROUPS_PER_PAGE = 128;
 
     private final OrderQuery query;
+    private final OrderIdIndex orderIdIndex;
     private final SessionReports reports;
     private final ReportBlock openBlock;
     private final boolean hasMonotonicTimes;
     private final @Nullable OpenOrderDecoder openOrder;
     private final DeltaCodec codec = ReportBlock.createCodec();
     private final List<OrderEvent> events = new ArrayList<>();
+    private @Nullable BitSet rangesWithoutOrder;
 
     /** Of the reports read so far: the last timestamp, and the last ID that took effect. */
     private long lastTimeNs;
@@ -47,8 +51,9 @@ public final class ReportSearch {
     private boolean isOrderSettled;
 
     /** Copies what it needs of {@code state}, so that another thread can call {@link #readPage}. */
-    public ReportSearch(PartitionState state, OrderQuery query) {
+    public ReportSearch(PartitionState state, OrderIdIndex orderIdIndex, OrderQuery query) {
         this.query = query;
+        this.orderIdIndex = orderIdIndex;
         this.isOrderKnown = query.fromNs() > 0 || query.cursor() > 0;
         this.reports = state.getReports(query.session()).copyIndex();
         this.openBlock = state.copyOpenBlock(query.session());
@@ -64,10 +69,13 @@ public final class ReportSearch {
     public OrderEvents readPage(SegmentFiles files) {
         int firstIndex =
                 query.cursor() == 0 ? findFirstGroup(files) : (int) Math.min(query.cursor(), reports.getGroupCount());
+        int readCount = 0;
         for (int index = firstIndex; index < reports.getGroupCount(); index++) {
-            if (events.size() >= OrderQuery.PAGE_SIZE || index - firstIndex == MAX_GROUPS_PER_PAGE) {
-                // Without an index of old orders' IDs, reading the rest of a large session's day would take many
-                // seconds.
+            if (canSkipGroup(index)) {
+                continue;
+            }
+            if (events.size() >= OrderQuery.PAGE_SIZE || readCount++ == MAX_GROUPS_PER_PAGE) {
+                // Where the index ends early, reading the rest of a large session's day would take many seconds.
                 return isOrderSettled && query.toNs() == Long.MAX_VALUE
                         ? new OrderEvents(events, index, true, 0, lastTimeNs)
                         : OrderEvents.createPage(events, index, false);
@@ -99,6 +107,18 @@ public final class ReportSearch {
         // That block can have matches after the report that proved it.
         lastNewOrderId = 0;
         return Math.max(0, lowIndex - 1);
+    }
+
+    /** The index lacks acceptances, so it applies only once the ID or a higher one has taken effect. */
+    private boolean canSkipGroup(int index) {
+        if (query.orderId() == 0 || lastNewOrderId < query.orderId()) {
+            return false;
+        }
+        if (rangesWithoutOrder == null) {
+            rangesWithoutOrder = orderIdIndex.findRangesWithoutOrder(query.session(), query.orderId());
+        }
+        return rangesWithoutOrder.nextClearBit(orderIdIndex.getRangeIndex(reports.getLastPosition(index - 1)))
+                > orderIdIndex.getRangeIndex(reports.getLastPosition(index));
     }
 
     /** An order that is not known when a higher ID has taken effect is in another partition, or in none. */

@@ -3,10 +3,10 @@ package com.wakefield.wex.partition.admission;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.wakefield.wex.protocol.codec.ReplicaRole;
-import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.replication.consensus.Replica;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.QueueDelayController;
 import com.wakefield.wex.transport.timing.OrderLimits;
+import com.wakefield.wex.transport.timing.QueueDelayController;
 
 /**
  * Measures what lies behind the sequencer: the entries that are journaled and not yet matched. A primary admits no

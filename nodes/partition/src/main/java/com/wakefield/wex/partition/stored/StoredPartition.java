@@ -4,18 +4,19 @@ import com.wakefield.wex.admin.inquiry.OrderEvents;
 import com.wakefield.wex.admin.inquiry.OrderQuery;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.partition.PartitionState;
-import com.wakefield.wex.partition.ReportBlock;
+import com.wakefield.wex.partition.admin.OrderIdIndex;
 import com.wakefield.wex.partition.admin.ReportSearch;
+import com.wakefield.wex.partition.reports.ReportBlock;
 import com.wakefield.wex.protocol.DeltaCodec;
 import com.wakefield.wex.protocol.ReportListener;
-import com.wakefield.wex.protocol.ReservedCommandIds;
 import com.wakefield.wex.protocol.codec.LogKind;
-import com.wakefield.wex.replication.SnapshotStore;
+import com.wakefield.wex.protocol.control.ReservedCommandIds;
 import com.wakefield.wex.replication.log.JournalReader;
-import com.wakefield.wex.replication.log.LogSizes;
-import com.wakefield.wex.replication.log.SegmentFiles;
 import com.wakefield.wex.replication.search.StoredState;
-import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.replication.segment.LogSizes;
+import com.wakefield.wex.replication.segment.SegmentFiles;
+import com.wakefield.wex.replication.storage.SnapshotStore;
+import com.wakefield.wex.transport.disk.Disk;
 
 /** A partition's state, read from a replica's data directory without the replica. Every method blocks. */
 public final class StoredPartition implements AutoCloseable {
@@ -59,7 +60,7 @@ public final class StoredPartition implements AutoCloseable {
 
     public OrderEvents searchOrders(OrderQuery query) {
         try (SegmentFiles files = new SegmentFiles(disk, LogKind.OUTPUT, sizes)) {
-            return new ReportSearch(state, query).readPage(files);
+            return new ReportSearch(state, OrderIdIndex.createEmpty(disk), query).readPage(files);
         }
     }
 

@@ -1,18 +1,19 @@
 package com.wakefield.wex.partition.trades;
 
-import com.wakefield.wex.partition.ReportBlock;
+import com.wakefield.wex.partition.reports.ReportBlock;
 import com.wakefield.wex.protocol.DeltaCodec;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.replication.log.OutputAppender;
-import com.wakefield.wex.replication.log.RecordBuffer;
-import com.wakefield.wex.replication.log.SegmentFiles;
+import com.wakefield.wex.replication.segment.RecordBuffer;
+import com.wakefield.wex.replication.segment.SegmentFiles;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
+import java.util.Objects;
 import org.agrona.collections.LongArrayList;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -29,12 +30,12 @@ public final class TradeLog {
     private static final int FILLED = ReportType.FILLED.value();
     private static final int BROKEN = ReportType.BROKEN.value();
 
-    // The array has the fields of the block's last report, or zeros, and then the block.
+    // The buffer has the fields of the block's last report, or zeros, and then the block.
     private static final int BLOCK_OFFSET = ReportDecoder.BLOCK_LENGTH;
     private static final int REPORTS_OFFSET = BLOCK_OFFSET + ReportBlock.HEADER_LENGTH;
 
-    private final byte[] array = new byte[BLOCK_OFFSET + LogRecord.MAX_LENGTH - LogRecord.HEADER_LENGTH];
-    private final UnsafeBuffer buffer = new UnsafeBuffer(array);
+    private final UnsafeBuffer buffer =
+            new UnsafeBuffer(ByteBuffer.allocateDirect(BLOCK_OFFSET + LogRecord.MAX_LENGTH - LogRecord.HEADER_LENGTH));
     private final LongArrayList blockPositions = new LongArrayList();
     private int endOffset = REPORTS_OFFSET;
     private long reportCount = NOT_RECORDED;
@@ -57,10 +58,11 @@ public final class TradeLog {
             return;
         }
         reportCount++;
-        endOffset += ReportBlock.encodeReport(frames, frameOffset, array, 0, endOffset);
-        if (array.length - endOffset < ReportBlock.MAX_REPORT_LENGTH) {
+        endOffset += ReportBlock.encodeReport(
+                frames, frameOffset, buffer.addressOffset(), buffer.addressOffset() + endOffset);
+        if (buffer.capacity() - endOffset < ReportBlock.MAX_REPORT_LENGTH) {
             blockPositions.addLong(output.append(buffer, BLOCK_OFFSET, endOffset - BLOCK_OFFSET));
-            Arrays.fill(array, 0, BLOCK_OFFSET, (byte) 0);
+            buffer.setMemory(0, BLOCK_OFFSET, (byte) 0);
             endOffset = REPORTS_OFFSET;
         }
     }
@@ -94,7 +96,7 @@ public final class TradeLog {
             output.writeLong(blockPositions.getLong(index));
         }
         output.writeInt(endOffset);
-        output.write(array, 0, endOffset);
+        output.write(copyBytes(0));
     }
 
     public void readFrom(DataInput input) throws IOException {
@@ -103,7 +105,10 @@ public final class TradeLog {
             blockPositions.addLong(input.readLong());
         }
         endOffset = input.readInt();
-        input.readFully(array, 0, endOffset);
+        Objects.checkFromIndexSize(endOffset, ReportBlock.MAX_REPORT_LENGTH, buffer.capacity());
+        byte[] bytes = new byte[endOffset];
+        input.readFully(bytes);
+        buffer.putBytes(0, bytes);
     }
 
     int getSealedBlockCount() {
@@ -116,6 +121,12 @@ public final class TradeLog {
     }
 
     byte[] copyOpenBlock() {
-        return Arrays.copyOfRange(array, BLOCK_OFFSET, endOffset);
+        return copyBytes(BLOCK_OFFSET);
+    }
+
+    private byte[] copyBytes(int startOffset) {
+        byte[] bytes = new byte[endOffset - startOffset];
+        buffer.getBytes(startOffset, bytes);
+        return bytes;
     }
 }

@@ -4,7 +4,7 @@ import com.wakefield.wex.admin.Operation;
 import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.admin.OperationRegistry;
 import com.wakefield.wex.protocol.Recoveries;
-import com.wakefield.wex.replication.Replica;
+import com.wakefield.wex.replication.consensus.Replica;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.Supplier;

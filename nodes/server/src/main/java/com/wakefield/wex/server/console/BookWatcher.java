@@ -1,6 +1,5 @@
 package com.wakefield.wex.server.console;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.wakefield.wex.client.feed.Book;
@@ -9,12 +8,12 @@ import com.wakefield.wex.client.feed.FeedClient;
 import com.wakefield.wex.client.feed.FeedListener;
 import com.wakefield.wex.client.feed.FeedOptions;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.EnumNames;
-import com.wakefield.wex.config.Listing;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.market.Listing;
+import com.wakefield.wex.config.text.EnumNames;
 import com.wakefield.wex.marketdata.FeedTopology;
-import com.wakefield.wex.marketdata.websocket.FeedJson;
+import com.wakefield.wex.marketdata.websocket.UpdateJsonEncoder;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
 import com.wakefield.wex.server.http.EventStream;
@@ -31,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import org.agrona.CloseHelper;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +47,7 @@ final class BookWatcher implements FeedListener, AutoCloseable {
     private final NodeConfig node;
     private final EventLoop loop = new EventLoop(new SystemPlatform());
     private final Map<EventStream, Long> symbolsByPage = new HashMap<>();
+    private final UpdateJsonEncoder jsonEncoder = new UpdateJsonEncoder();
     private ClusterConfig config;
     private List<Endpoint> relays = List.of();
     private @Nullable FeedClient client;
@@ -78,7 +79,8 @@ final class BookWatcher implements FeedListener, AutoCloseable {
 
     @Override
     public void onBook(Book book, long changedSinceNs) {
-        sendToPages(book.getSymbol(), new String(FeedJson.encodeBook(book.getSymbol(), book), UTF_8));
+        DirectBuffer json = jsonEncoder.encodeBook(book.getSymbol(), book);
+        sendToPages(book.getSymbol(), json.getStringWithoutLengthAscii(0, json.capacity()));
     }
 
     @Override

@@ -7,9 +7,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.Service;
-import com.wakefield.wex.config.TlsSettings;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.Service;
+import com.wakefield.wex.config.cluster.TlsSettings;
 import com.wakefield.wex.server.events.EventExchange;
 import com.wakefield.wex.server.events.EventStore;
 import com.wakefield.wex.server.http.EventStream;

@@ -5,10 +5,10 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
 
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.EnumNames;
-import com.wakefield.wex.config.Listing;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.Service;
+import com.wakefield.wex.config.market.Listing;
+import com.wakefield.wex.config.text.EnumNames;
 import com.wakefield.wex.server.http.Json;
 import com.wakefield.wex.server.monitor.NodeGroups;
 import java.util.Comparator;

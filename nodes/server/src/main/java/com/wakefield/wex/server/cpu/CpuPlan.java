@@ -2,9 +2,9 @@ package com.wakefield.wex.server.cpu;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeCounts;
-import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeCounts;
+import com.wakefield.wex.config.cluster.NodeKind;
 import java.util.List;
 
 /**

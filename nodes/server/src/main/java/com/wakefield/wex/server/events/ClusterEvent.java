@@ -1,9 +1,9 @@
 package com.wakefield.wex.server.events;
 
 import com.fasterxml.jackson.jr.ob.JSON;
-import com.wakefield.wex.config.EnumNames;
+import com.wakefield.wex.config.text.EnumNames;
 import com.wakefield.wex.server.http.Json;
-import com.wakefield.wex.transport.EventRecorder.Kind;
+import com.wakefield.wex.transport.metrics.EventRecorder.Kind;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;

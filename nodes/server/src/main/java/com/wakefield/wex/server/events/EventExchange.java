@@ -4,14 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.server.http.EventStreamClient;
 import com.wakefield.wex.server.http.EventStreams;
 import com.wakefield.wex.server.http.HttpExchange;
 import com.wakefield.wex.server.http.HttpServer;
 import com.wakefield.wex.server.http.NodeAccess;
 import com.wakefield.wex.server.http.NodeStreams;
-import com.wakefield.wex.transport.EventRecorder.Kind;
+import com.wakefield.wex.transport.metrics.EventRecorder.Kind;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;

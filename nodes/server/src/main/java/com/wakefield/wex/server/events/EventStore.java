@@ -1,7 +1,7 @@
 package com.wakefield.wex.server.events;
 
 import com.wakefield.wex.server.http.EventStream;
-import com.wakefield.wex.transport.EventRecorder.Kind;
+import com.wakefield.wex.transport.metrics.EventRecorder.Kind;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashMap;

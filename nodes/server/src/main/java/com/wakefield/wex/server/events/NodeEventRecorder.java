@@ -2,10 +2,10 @@ package com.wakefield.wex.server.events;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import com.wakefield.wex.config.EnumNames;
+import com.wakefield.wex.config.text.EnumNames;
 import com.wakefield.wex.transport.Clock;
-import com.wakefield.wex.transport.EventRecorder;
-import com.wakefield.wex.transport.MetricSink;
+import com.wakefield.wex.transport.metrics.EventRecorder;
+import com.wakefield.wex.transport.metrics.MetricSink;
 import java.util.HexFormat;
 import java.util.concurrent.Executor;
 

@@ -2,8 +2,8 @@ package com.wakefield.wex.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.wakefield.wex.transport.DescriptorBudget;
 import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.auth.DescriptorBudget;
 import com.wakefield.wex.transport.system.HostResolver;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;

@@ -3,9 +3,9 @@ package com.wakefield.wex.server.http;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.wakefield.wex.transport.DescriptorBudget;
 import com.wakefield.wex.transport.Endpoint;
-import com.wakefield.wex.transport.UnauthenticatedConnections;
+import com.wakefield.wex.transport.auth.DescriptorBudget;
+import com.wakefield.wex.transport.auth.UnauthenticatedConnections;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;

@@ -4,8 +4,8 @@ import static io.netty.handler.codec.http.HttpResponseStatus.FORBIDDEN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.Secrets;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.accounts.Secrets;
+import com.wakefield.wex.config.cluster.Service;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.Optional;

@@ -1,7 +1,7 @@
 package com.wakefield.wex.server.http;
 
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.Service;
 import io.netty.channel.EventLoop;
 import java.util.HashMap;
 import java.util.List;

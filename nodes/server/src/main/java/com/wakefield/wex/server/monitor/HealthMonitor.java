@@ -4,10 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.config.Release;
-import com.wakefield.wex.server.Health;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.EventRecorder.Kind;
-import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.metrics.EventRecorder.Kind;
+import com.wakefield.wex.transport.node.Node;
 import java.nio.file.Path;
 import java.util.Optional;
 

@@ -1,7 +1,7 @@
 package com.wakefield.wex.server.monitor;
 
-import com.wakefield.wex.config.EnumNames;
-import com.wakefield.wex.transport.StageLatencies;
+import com.wakefield.wex.config.text.EnumNames;
+import com.wakefield.wex.transport.metrics.StageLatencies;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;

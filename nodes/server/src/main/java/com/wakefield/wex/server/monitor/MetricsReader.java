@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.MetricSink;
-import com.wakefield.wex.transport.Node;
-import com.wakefield.wex.transport.StageLatencies;
+import com.wakefield.wex.transport.metrics.MetricSink;
+import com.wakefield.wex.transport.metrics.StageLatencies;
+import com.wakefield.wex.transport.node.Node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

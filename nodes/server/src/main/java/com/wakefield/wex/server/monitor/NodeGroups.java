@@ -4,10 +4,10 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.EnumNames;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.transport.MetricSink;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.text.EnumNames;
+import com.wakefield.wex.transport.metrics.MetricSink;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -5,19 +5,18 @@ import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE
 
 import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.EnumNames;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeKind;
 import com.wakefield.wex.config.Release;
-import com.wakefield.wex.config.Service;
-import com.wakefield.wex.server.Health;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.cluster.Service;
+import com.wakefield.wex.config.text.EnumNames;
 import com.wakefield.wex.server.http.HttpExchange;
 import com.wakefield.wex.server.http.HttpServer;
 import com.wakefield.wex.server.http.NodeAccess;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.MetricSink;
-import com.wakefield.wex.transport.Node;
-import com.wakefield.wex.transport.StageLatencies;
+import com.wakefield.wex.transport.metrics.MetricSink;
+import com.wakefield.wex.transport.metrics.StageLatencies;
+import com.wakefield.wex.transport.node.Node;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Instant;

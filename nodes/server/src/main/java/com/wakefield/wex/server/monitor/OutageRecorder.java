@@ -3,7 +3,7 @@ package com.wakefield.wex.server.monitor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.EventRecorder.Kind;
+import com.wakefield.wex.transport.metrics.EventRecorder.Kind;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 

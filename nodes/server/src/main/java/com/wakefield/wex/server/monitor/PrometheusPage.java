@@ -2,10 +2,10 @@ package com.wakefield.wex.server.monitor;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import com.wakefield.wex.config.EnumNames;
+import com.wakefield.wex.config.text.EnumNames;
 import com.wakefield.wex.server.monitor.Metrics.Metric;
-import com.wakefield.wex.transport.StageLatencies;
-import com.wakefield.wex.transport.StageLatencies.Stage;
+import com.wakefield.wex.transport.metrics.StageLatencies;
+import com.wakefield.wex.transport.metrics.StageLatencies.Stage;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;

@@ -3,14 +3,13 @@ package com.wakefield.wex.server.monitor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import com.wakefield.wex.config.EnumNames;
-import com.wakefield.wex.server.Health;
+import com.wakefield.wex.config.text.EnumNames;
 import com.wakefield.wex.server.http.EventStreams;
 import com.wakefield.wex.server.http.HttpExchange;
 import com.wakefield.wex.server.http.Json;
 import com.wakefield.wex.server.monitor.Metrics.Metric;
-import com.wakefield.wex.transport.StageLatencies;
-import com.wakefield.wex.transport.StageLatencies.Stage;
+import com.wakefield.wex.transport.metrics.StageLatencies;
+import com.wakefield.wex.transport.metrics.StageLatencies.Stage;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

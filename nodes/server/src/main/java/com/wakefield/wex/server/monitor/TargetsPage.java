@@ -1,7 +1,7 @@
 package com.wakefield.wex.server.monitor;
 
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.server.http.HttpExchange;
 import com.wakefield.wex.server.http.Json;
 import io.netty.handler.codec.http.HttpResponseStatus;

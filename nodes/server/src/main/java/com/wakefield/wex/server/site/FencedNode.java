@@ -6,16 +6,16 @@ import com.wakefield.wex.admin.Operation;
 import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.admin.OperationRegistry;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.replication.backup.FencedJournal;
 import com.wakefield.wex.replication.backup.JournalCut;
 import com.wakefield.wex.replication.backup.OperatorFork;
-import com.wakefield.wex.replication.log.DataIdentity;
-import com.wakefield.wex.replication.log.LogSizes;
-import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.replication.metadata.DataIdentity;
+import com.wakefield.wex.replication.segment.LogSizes;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.Node.Role;
+import com.wakefield.wex.transport.disk.Disk;
+import com.wakefield.wex.transport.node.Node.Role;
 import java.util.Base64;
 
 /**

@@ -2,12 +2,12 @@ package com.wakefield.wex.server.site;
 
 import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.config.ConfigVersion;
-import com.wakefield.wex.config.NodeConfig;
 import com.wakefield.wex.config.SiteFile;
-import com.wakefield.wex.replication.log.LogSizes;
-import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.replication.segment.LogSizes;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.disk.Disk;
+import com.wakefield.wex.transport.node.Node;
 import java.util.function.Supplier;
 
 /** Creates the nodes of a site that is not active. They open no port for members or subscribers. */

@@ -6,25 +6,22 @@ import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.Conflation;
 import com.wakefield.wex.client.feed.FeedClient;
 import com.wakefield.wex.client.feed.FeedOptions;
-import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeCounts;
-import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.accounts.AccessProtocol;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeCounts;
+import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.marketdata.FeedTopology;
 import com.wakefield.wex.marketdata.PublisherNode;
 import com.wakefield.wex.marketdata.RelayNode;
 import com.wakefield.wex.marketdata.itch.ItchFeed;
 import com.wakefield.wex.protocol.Symbols;
-import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.node.Node;
+import com.wakefield.wex.transport.system.BlockingProbe;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import com.wakefield.wex.transport.system.LoopbackNetwork;
 import com.wakefield.wex.transport.system.SystemPlatform;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -54,7 +51,7 @@ public final class FeedWarmUp {
     private long bookCount;
 
     private FeedWarmUp(ClusterConfig realConfig) {
-        config = PrivateCluster.createConfig(realConfig, new NodeCounts(1, 1, 1, List.of(1, 1)));
+        config = WarmUpCluster.createConfig(realConfig, new NodeCounts(1, 1, 1, List.of(1, 1)));
     }
 
     /**
@@ -63,22 +60,15 @@ public final class FeedWarmUp {
      * @return the number of books that the private subscribers received
      */
     public static long run(Path directory, ClusterConfig realConfig) {
-        return PrivateCluster.runWithoutLogging(directory, () -> new FeedWarmUp(realConfig).runFeed(directory));
+        return WarmUpCluster.runWithoutLogging(directory, () -> new FeedWarmUp(realConfig).runFeed(directory));
     }
 
     /** Returns whether {@code node} is a publisher that restarts while no other one of its partition is listening. */
     public static boolean wouldExtendOutage(Path dataDirectory, ClusterConfig cluster, NodeConfig node) {
         return ItchFeed.hasLog(new FileSystemDisk(dataDirectory))
-                && new FeedTopology(cluster).getSiblings(node).stream().noneMatch(FeedWarmUp::isListening);
-    }
-
-    private static boolean isListening(Endpoint endpoint) {
-        try (Socket socket = new Socket()) {
-            socket.connect(new InetSocketAddress(endpoint.host(), endpoint.port()), CONNECT_TIMEOUT_MS);
-            return true;
-        } catch (IOException e) {
-            return false;
-        }
+                && new FeedTopology(cluster)
+                        .getSiblings(node).stream()
+                                .noneMatch(sibling -> BlockingProbe.isListening(sibling, CONNECT_TIMEOUT_MS));
     }
 
     private long runFeed(Path directory) {
@@ -120,7 +110,7 @@ public final class FeedWarmUp {
                 config.getAccounts(AccessProtocol.FEED).get(0).credentials(),
                 config.tradingDay(),
                 new Conflation(
-                        random.nextInt(4) == 0 ? Book.MAX_DEPTH : Book.TOP_DEPTH, PrivateCluster.FEED_INTERVAL_MS));
+                        random.nextInt(4) == 0 ? Book.MAX_DEPTH : Book.TOP_DEPTH, WarmUpCluster.FEED_INTERVAL_MS));
         FeedClient subscriber = new FeedClient(loop, options, (book, changedSinceNs) -> bookCount++);
         random.ints(SYMBOLS_PER_SUBSCRIBER, 0, config.listings().size())
                 .forEach(index -> subscriber.subscribe(

@@ -2,17 +2,17 @@ package com.wakefield.wex.server.warmup;
 
 import com.wakefield.wex.client.TradingSession;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.fix.FixGatewayNode;
 import com.wakefield.wex.gateway.GatewayNode;
 import com.wakefield.wex.marketdata.PublisherNode;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.protocol.Symbols;
-import com.wakefield.wex.replication.Replica;
-import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.replication.StateMachine;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.disk.Disk;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -55,10 +55,11 @@ public record NodeWarmUp(ClusterConfig config, NodeConfig node, Path dataDirecto
         ClassPreloader.initializePackages(Histogram.class, Symbols.class, EventLoop.class, TradingSession.class);
         ClassPreloader.initializePackages(
                 switch (node.kind()) {
-                    case REPLICA -> new Class<?>[] {ReplicaNode.class, Replica.class, MatchingEngine.class};
+                    case REPLICA -> new Class<?>[] {ReplicaNode.class, StateMachine.class, MatchingEngine.class};
                     case GATEWAY -> new Class<?>[] {GatewayNode.class};
-                    case FIX_GATEWAY -> new Class<?>[] {FixGatewayNode.class, Replica.class};
-                    case PUBLISHER, RELAY -> new Class<?>[] {PublisherNode.class, Replica.class, MatchingEngine.class};
+                    case FIX_GATEWAY -> new Class<?>[] {FixGatewayNode.class, StateMachine.class};
+                    case PUBLISHER, RELAY ->
+                        new Class<?>[] {PublisherNode.class, StateMachine.class, MatchingEngine.class};
                 });
     }
 

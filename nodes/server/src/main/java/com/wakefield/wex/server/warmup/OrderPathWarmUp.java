@@ -5,11 +5,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeCounts;
-import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.config.SettingsTable;
-import com.wakefield.wex.transport.Disk;
+import com.wakefield.wex.config.cluster.NodeCounts;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.cluster.SettingsTable;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.disk.Disk;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -44,13 +44,13 @@ public final class OrderPathWarmUp {
     private static final String SNAPSHOT_INTERVAL_BYTES = Integer.toString(1 << 20);
 
     private final SplittableRandom random = new SplittableRandom(1);
-    private final PrivateNodes nodes;
+    private final WarmUpNodes nodes;
     private final EventLoop clientLoop;
     private final WarmUpClients clients;
     private long requestCount;
     private long nextFaultRequestCount;
 
-    private OrderPathWarmUp(PrivateNodes nodes, EventLoop clientLoop, WarmUpClients clients) {
+    private OrderPathWarmUp(WarmUpNodes nodes, EventLoop clientLoop, WarmUpClients clients) {
         this.nodes = nodes;
         this.clientLoop = clientLoop;
         this.clients = clients;
@@ -85,7 +85,7 @@ public final class OrderPathWarmUp {
     }
 
     private static ClusterConfig createConfig(ClusterConfig realConfig, NodeKind kind, int publisherCount) {
-        ClusterConfig config = PrivateCluster.createConfig(
+        ClusterConfig config = WarmUpCluster.createConfig(
                 realConfig, new NodeCounts(1, 2, publisherCount, List.of(), kind == NodeKind.FIX_GATEWAY ? 1 : 0));
         return config.withSettings(
                 SettingsTable.replaceValue(config.settings(), "snapshot_interval_bytes", SNAPSHOT_INTERVAL_BYTES));
@@ -97,8 +97,8 @@ public final class OrderPathWarmUp {
             ClusterConfig config,
             @Nullable Executor matcherExecutor,
             Consumer<OrderPathWarmUp> script) {
-        return PrivateCluster.runWithoutLogging(directory, () -> {
-            try (PrivateNodes nodes = new PrivateNodes(
+        return WarmUpCluster.runWithoutLogging(directory, () -> {
+            try (WarmUpNodes nodes = new WarmUpNodes(
                             config, name -> diskFactory.apply(directory.resolve(name)), matcherExecutor);
                     EventLoop clientLoop = nodes.createLoop()) {
                 nodes.startNodes();

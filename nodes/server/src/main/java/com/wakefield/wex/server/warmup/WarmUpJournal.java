@@ -3,8 +3,8 @@ package com.wakefield.wex.server.warmup;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.Listing;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.cluster.Service;
+import com.wakefield.wex.config.market.Listing;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.MarketRules;

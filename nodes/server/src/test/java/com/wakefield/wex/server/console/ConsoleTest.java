@@ -2,9 +2,9 @@ package com.wakefield.wex.server.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.cluster.Service;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

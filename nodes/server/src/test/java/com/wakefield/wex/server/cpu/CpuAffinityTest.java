@@ -3,12 +3,14 @@ package com.wakefield.wex.server.cpu;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
+import com.wakefield.wex.transport.system.SystemPlatform;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,6 +62,26 @@ class CpuAffinityTest {
             assertThat(readThreadCpus()).isEqualTo(allCpus);
         } finally {
             pinnedProcess.destroyForcibly().onExit().join();
+        }
+    }
+
+    @Test
+    void shouldKeepAWorkerThatAPinnedThreadCreatesOffItsCpu() {
+        assumeThat(allCpus).hasSizeGreaterThan(1);
+        try (SystemPlatform platform = new SystemPlatform()) {
+            platform.createExecutor("early");
+            CpuAffinity affinity = CpuAffinity.confineProcess(ONE_DEDICATED_CPU);
+            try (affinity) {
+                affinity.pinCurrentThread();
+
+                List<Integer> workerCpus = CompletableFuture.supplyAsync(
+                                CpuAffinityTest::readThreadCpus, platform.createExecutor("late"))
+                        .join();
+
+                assertThat(workerCpus).doesNotContainAnyElementsOf(readThreadCpus());
+            } finally {
+                affinity.restoreProcess();
+            }
         }
     }
 

@@ -3,7 +3,7 @@ package com.wakefield.wex.server.events;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.transport.EventRecorder.Kind;
+import com.wakefield.wex.transport.metrics.EventRecorder.Kind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package com.wakefield.wex.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.transport.UnauthenticatedConnections;
+import com.wakefield.wex.transport.auth.UnauthenticatedConnections;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.net.Socket;

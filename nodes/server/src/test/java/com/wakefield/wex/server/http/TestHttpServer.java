@@ -25,10 +25,6 @@ public final class TestHttpServer implements AutoCloseable {
         return access;
     }
 
-    public Endpoint getEndpoint() {
-        return endpoint;
-    }
-
     public void startListening() throws IOException {
         endpoint = new Endpoint(HOST, server.listen(new Endpoint(HOST, 0), Optional.empty()));
     }

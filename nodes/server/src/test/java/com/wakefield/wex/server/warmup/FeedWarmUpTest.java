@@ -3,10 +3,10 @@ package com.wakefield.wex.server.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.ClusterSettings;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.cluster.ClusterSettings;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.cluster.Service;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

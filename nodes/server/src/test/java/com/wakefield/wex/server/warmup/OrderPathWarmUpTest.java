@@ -3,8 +3,8 @@ package com.wakefield.wex.server.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.ClusterSettings;
-import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.cluster.ClusterSettings;
+import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.PrintStream;
 import java.nio.file.Path;

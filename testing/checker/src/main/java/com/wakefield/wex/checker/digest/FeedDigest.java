@@ -1,41 +1,59 @@
 package com.wakefield.wex.checker.digest;
 
+import com.wakefield.wex.checker.digest.FeedObservations.BookGroup;
+import com.wakefield.wex.checker.digest.FeedObservations.CatchUp;
+import com.wakefield.wex.checker.digest.FeedObservations.CurrentPeriod;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
-/** What the subscribers of one history saw of one symbol, for comparison with a replay of that symbol. */
-public record FeedDigest(
-        long symbol, List<BookGroup> bookGroups, List<CatchUp> catchUps, List<CurrentPeriod> currentPeriods) {
-    /**
-     * A subscriber showed one book as current from {@code startNs} until so long after {@code endNs} that any event or
-     * outage from before {@code endNs} should have reached it.
-     */
-    public record CurrentPeriod(int subscriber, long symbolSequence, long startNs, long endNs) {}
-
-    /**
-     * Distinct books of one depth, with the sum of their digests.
-     *
-     * @param sequenceDeltas each book's symbol sequence minus that of the previous book in the group
-     */
-    public record BookGroup(int depth, SequenceDeltas sequenceDeltas, long digestSum) {}
-
-    /**
-     * The newest book that a subscriber had {@code limitNs} after a catch-up began at {@code startNs}. The last two
-     * components decide the result if an outage of the partition postpones that deadline.
-     *
-     * @param endNs when the subscriber received a newer book or began a temporary pause, or {@link #NONE}
-     * @param nextSequence the symbol sequence of that newer book, or {@link #NONE}
-     */
-    public record CatchUp(
-            int subscriber, long symbolSequence, long startNs, long limitNs, long endNs, long nextSequence) {
-        /** Greater than every time and symbol sequence. */
-        public static final long NONE = Long.MAX_VALUE;
-
-        public static CatchUp createUnfinished(int subscriber, long symbolSequence, long startNs, long limitNs) {
-            return new CatchUp(subscriber, symbolSequence, startNs, limitNs, NONE, NONE);
+/** The {@link FeedObservations} of one history and symbol, packed: a large run has billions of books. */
+@SuppressWarnings("ArrayRecordComponent") // Never compared or changed.
+public record FeedDigest(long symbol, byte[] packedObservations) {
+    public static FeedDigest pack(long symbol, FeedObservations observations) {
+        NumberPacker packer =
+                new NumberPacker().addNumber(observations.bookGroups().size());
+        for (BookGroup group : observations.bookGroups()) {
+            packer.addNumber(group.depth()).addSequences(group.sequences()).addNumber(group.digestSum());
         }
-
-        public CatchUp withEnd(long endNs, long nextSequence) {
-            return new CatchUp(subscriber, symbolSequence, startNs, limitNs, endNs, nextSequence);
+        packer.addNumber(observations.catchUps().size());
+        for (CatchUp catchUp : observations.catchUps()) {
+            packer.addNumber(catchUp.subscriber()).addNumber(catchUp.symbolSequence());
+            packer.addNumber(catchUp.startNs()).addNumber(catchUp.limitNs());
+            packer.addNumber(catchUp.endNs()).addNumber(catchUp.nextSequence());
         }
+        packer.addNumber(observations.currentPeriods().size());
+        for (CurrentPeriod period : observations.currentPeriods()) {
+            packer.addNumber(period.subscriber()).addNumber(period.symbolSequence());
+            packer.addNumber(period.startNs()).addNumber(period.endNs());
+        }
+        return new FeedDigest(symbol, packer.compress());
+    }
+
+    public FeedObservations unpackObservations() {
+        NumberUnpacker input = new NumberUnpacker(packedObservations);
+        return new FeedObservations(
+                readList(input, () -> new BookGroup(input.readInt(), input.readSequences(), input.readLong())),
+                readList(
+                        input,
+                        () -> new CatchUp(
+                                input.readInt(),
+                                input.readLong(),
+                                input.readLong(),
+                                input.readLong(),
+                                input.readLong(),
+                                input.readLong())),
+                readList(
+                        input,
+                        () -> new CurrentPeriod(
+                                input.readInt(), input.readLong(), input.readLong(), input.readLong())));
+    }
+
+    private static <T> List<T> readList(NumberUnpacker input, Supplier<T> elementReader) {
+        List<T> elements = new ArrayList<>();
+        for (int count = input.readCount(); count > 0; count--) {
+            elements.add(elementReader.get());
+        }
+        return elements;
     }
 }

@@ -1,7 +1,5 @@
 package com.wakefield.wex.checker.digest;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.util.List;
 
 /**
@@ -20,9 +18,4 @@ public record HistoryDigest(
         OrderTiming orderTiming,
         List<StreamDigest> streams,
         List<FeedDigest> feeds,
-        List<Violations> violations) {
-    /** {@code orderTiming} is missing from a digest file of the second release. */
-    public HistoryDigest {
-        orderTiming = requireNonNullElse(orderTiming, OrderTiming.NONE);
-    }
-}
+        List<Violations> violations) {}

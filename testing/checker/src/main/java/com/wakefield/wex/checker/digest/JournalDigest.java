@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param incompleteReason why the replay did not reach the end of the journal, or null if it did
  * @param entrySamples the first entry of each epoch and of each mebibyte, then the last entry
+ * @param epochEndsNs the last timestamp of each epoch that another one follows
  * @param checkedFeedCounts by history ID, the number of its feed digests that the replay checked
  * @param postponedDeadlineCount the catch-ups that took until after an outage of the partition
  */
@@ -17,6 +18,7 @@ public record JournalDigest(
         int partition,
         @Nullable String incompleteReason,
         List<EntrySample> entrySamples,
+        List<Long> epochEndsNs,
         List<StreamDigest> streams,
         Map<Long, Integer> checkedFeedCounts,
         long postponedDeadlineCount,

@@ -22,34 +22,20 @@ import org.jspecify.annotations.Nullable;
  * supports it, so that recording does not compete with the journals for page cache.
  */
 public record HistoryFile(Path path) implements History {
-    /** The rate up to which a writer needs no memory for deferred blocks. */
-    public static final int PACED_BYTES_PER_SECOND = 1024 * 1024;
-
-    static final int BLOCK_LENGTH = 512 * 1024;
-
     private static final String SUFFIX = ".history";
+    private static final int BLOCK_LENGTH = 512 * 1024;
     private static final int BLOCK_ALIGNMENT = 4096;
+
     private static final int CLOCK_SAMPLE_COUNT = 10;
 
     /** Creates a history file, which must not exist. Its writer takes times from {@code monotonicClockNs}. */
     public static HistoryWriter createWriter(Path outputDirectory, String name, LongSupplier monotonicClockNs)
             throws IOException {
-        return createWriter(outputDirectory, name, monotonicClockNs, 0);
-    }
-
-    /**
-     * Like the other form, but allocates {@code maxDeferredBytes} for what exceeds the paced rate, and writes that
-     * last.
-     */
-    public static HistoryWriter createWriter(
-            Path outputDirectory, String name, LongSupplier monotonicClockNs, long maxDeferredBytes)
-            throws IOException {
         Path path = Files.createFile(Files.createDirectories(outputDirectory).resolve(name + SUFFIX));
         BlockConsumer file = new BlockFileWriter(
                 path, openChannel(path, StandardOpenOption.WRITE), measureOriginNs(monotonicClockNs));
         // Compression would be a sixth of a fast sender's work, and must not wait for the disk either.
-        BlockConsumer compressor = new RecordCompressor(
-                new BackgroundSink("history-writer", new WriteDeferrer(file, maxDeferredBytes, monotonicClockNs)));
+        BlockConsumer compressor = new RecordCompressor(new BackgroundSink("history-writer", file));
         return new HistoryWriter(new BackgroundSink("history-packer", compressor));
     }
 

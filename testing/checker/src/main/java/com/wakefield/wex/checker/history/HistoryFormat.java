@@ -21,7 +21,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  *      8     4  CRC-32C of the rest of the block
  *     12     4  offset of the end of the records
  *     16     8  what to add to a recorded time to get nanoseconds since 1970
- *     24     -  records: a type byte, then a message compressed by the {@link DeltaCodec} of that type
+ *     24     -  records: a type byte, then a message compressed by {@link OrderRecordCodec} or its type's {@link DeltaCodec}
  * </pre>
  *
  * <p>Every message starts with a time and the session or subscriber that it concerns. The last record is {@link #END}.
@@ -31,11 +31,12 @@ final class HistoryFormat {
 
     /**
      * Version 3 added the record types from {@link #FLUSH}, version 4 those from {@link #STALE_MARK}, and version 5
-     * {@link #MAX_ORDER_DELAY} and {@link #ATTRIBUTES_FLAG}.
+     * {@link #MAX_ORDER_DELAY}, {@link #ATTRIBUTES_FLAG} and the {@link OrderRecordCodec}.
      */
     static final int VERSION = 5;
 
     static final int OLDEST_VERSION = 2;
+    static final int ORDER_CODEC_VERSION = 5;
 
     static final int VERSION_OFFSET = 4;
     static final int CHECKSUM_OFFSET = 8;
@@ -53,6 +54,9 @@ final class HistoryFormat {
     static final int DELIVERY_OFFSET = 12;
     static final int SEQ_NUM_COUNT_OFFSET = 24;
     static final int MAX_MESSAGE_LENGTH = 128;
+
+    /** More than a {@link DeltaCodec} needs for any message. */
+    static final int MAX_ENCODED_LENGTH = SparseNumbers.MAX_ENCODED_LENGTH;
 
     // A history holds only the fields that StreamOpened had in this message version.
     static final int STREAM_OPENED_VERSION = 3;

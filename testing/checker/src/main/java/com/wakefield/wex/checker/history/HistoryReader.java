@@ -20,6 +20,7 @@ public final class HistoryReader implements AutoCloseable {
     private final String name;
     private final BlockSource source;
     private final DeltaCodec[] codecs = HistoryFormat.createCodecs();
+    private final OrderRecordCodec orderCodec = new OrderRecordCodec(false);
     private final UnsafeBuffer message =
             new UnsafeBuffer(new byte[HistoryFormat.MAX_MESSAGE_LENGTH + Attributes.MAX_REPORT_LENGTH]);
     private final RequestDecoder request = new RequestDecoder().wrap(message, HistoryFormat.BODY_OFFSET);
@@ -38,6 +39,7 @@ public final class HistoryReader implements AutoCloseable {
                     HistoryFormat.STREAM_OPENED_VERSION);
     private UnsafeBuffer block = new UnsafeBuffer();
     private long blockCount;
+    private int version;
     private int offset;
     private int limit;
     private byte type;
@@ -55,7 +57,10 @@ public final class HistoryReader implements AutoCloseable {
             }
             boolean hasAttributes = (block.getByte(offset) & HistoryFormat.ATTRIBUTES_FLAG) != 0;
             type = (byte) (Byte.toUnsignedInt(block.getByte(offset)) & ~HistoryFormat.ATTRIBUTES_FLAG);
-            offset += 1 + codecs[type].decode(block, offset + 1, message, 0);
+            offset++;
+            offset += version >= HistoryFormat.ORDER_CODEC_VERSION && OrderRecordCodec.supportsType(type)
+                    ? orderCodec.decodeMessage(type, block, offset, message)
+                    : codecs[type].decode(block, offset, message, 0);
             int attributesLength = hasAttributes ? Byte.toUnsignedInt(block.getByte(offset++)) : 0;
             attributes.wrap(block, offset, attributesLength);
             offset += attributesLength;
@@ -151,7 +156,7 @@ public final class HistoryReader implements AutoCloseable {
         if (next.getInt(0, ByteOrder.LITTLE_ENDIAN) != HistoryFormat.MAGIC) {
             throw createFormatException("is damaged or not a history: block " + blockCount + " has no header");
         }
-        int version = next.getInt(HistoryFormat.VERSION_OFFSET, ByteOrder.LITTLE_ENDIAN);
+        version = next.getInt(HistoryFormat.VERSION_OFFSET, ByteOrder.LITTLE_ENDIAN);
         if (version < HistoryFormat.OLDEST_VERSION || version > HistoryFormat.VERSION) {
             throw createFormatException("has format version " + version + ", expected " + HistoryFormat.OLDEST_VERSION
                     + " to " + HistoryFormat.VERSION);

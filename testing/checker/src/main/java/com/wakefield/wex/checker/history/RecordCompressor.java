@@ -20,6 +20,7 @@ final class RecordCompressor implements BlockConsumer {
 
     private final BlockSink sink;
     private final DeltaCodec[] codecs = HistoryFormat.createCodecs();
+    private final OrderRecordCodec orderCodec = new OrderRecordCodec(true);
     private UnsafeBuffer block;
     private int offset = HistoryFormat.HEADER_LENGTH;
     private boolean failed;
@@ -63,14 +64,17 @@ final class RecordCompressor implements BlockConsumer {
     private int compressRecord(UnsafeBuffer records, int rawOffset) {
         int type = records.getInt(rawOffset);
         int attributesLength = records.getInt(rawOffset + ATTRIBUTES_LENGTH_OFFSET);
-        DeltaCodec codec = codecs[type];
-        if (offset + 2 + codec.getMaxEncodedLength() + attributesLength > block.capacity()) {
+        if (offset + 2 + HistoryFormat.MAX_ENCODED_LENGTH + attributesLength > block.capacity()) {
             commitBlock();
             block = sink.claimBlock();
             offset = HistoryFormat.HEADER_LENGTH;
         }
         block.putByte(offset, (byte) (attributesLength == 0 ? type : type | HistoryFormat.ATTRIBUTES_FLAG));
-        offset += 1 + codec.encode(records, rawOffset + RAW_HEADER_LENGTH, block, offset + 1);
+        int messageOffset = rawOffset + RAW_HEADER_LENGTH;
+        offset++;
+        offset += OrderRecordCodec.supportsType(type)
+                ? orderCodec.encodeMessage(type, records, messageOffset, block, offset)
+                : codecs[type].encode(records, messageOffset, block, offset);
         if (attributesLength > 0) {
             block.putByte(offset, (byte) attributesLength);
             block.putBytes(offset + 1, records, rawOffset + computeAttributesOffset(type), attributesLength);

@@ -6,7 +6,6 @@ import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.ReportListener;
-import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.attribute.Attribute;
 import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.auction.HaltReason;
@@ -18,19 +17,13 @@ import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.SelfTradePrevention;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.protocol.control.SessionRules;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
-import org.agrona.collections.Int2ObjectHashMap;
 
 /** One symbol's book, written for clarity. Its actions take requests that have passed validation. */
 public final class ReferenceBook {
@@ -45,13 +38,10 @@ public final class ReferenceBook {
     private final Reporter reporter;
     private final ReferenceSide bids = new ReferenceSide(Side.BUY);
     private final ReferenceSide offers = new ReferenceSide(Side.SELL);
-    private final Int2ObjectHashMap<NavigableMap<Long, ReferenceOrder>> ordersBySession = new Int2ObjectHashMap<>();
-    private final Map<LatestId, ReferenceOrder> replacedOrders = new HashMap<>();
+    private final ReferenceOpenOrders openOrders = new ReferenceOpenOrders();
     private MarketStatus status;
     private HaltReason haltReason = HaltReason.NONE;
     private long symbolSequence;
-
-    private record LatestId(int session, long orderId) {}
 
     /** Creates a book outside any partition. The report fields that a partition assigns are then meaningless. */
     public ReferenceBook(long symbol, ReportListener listener) {
@@ -84,7 +74,9 @@ public final class ReferenceBook {
 
     /** Returns the best displayed price, or 0. */
     int getBestPrice(Side side) {
-        return getLevelsByPrice(side).isEmpty() ? 0 : getLevelsByPrice(side).firstKey();
+        return getLevelsByPrice(side).isEmpty()
+                ? 0
+                : getLevelsByPrice(side).get(0).getPrice();
     }
 
     Stream<ReferenceOrder> listBestOrders(Side side) {
@@ -133,9 +125,7 @@ public final class ReferenceBook {
     }
 
     List<ReferenceOrder> listOrders() {
-        return ordersBySession.values().stream()
-                .flatMap(orders -> orders.values().stream())
-                .toList();
+        return openOrders.listOrders();
     }
 
     public int getLastTradePrice() {
@@ -156,7 +146,7 @@ public final class ReferenceBook {
 
     /** Returns a live view of the levels of {@code side}, best price first. */
     public Collection<ReferenceLevel> getLevels(Side side) {
-        return Collections.unmodifiableCollection(getLevelsByPrice(side).values());
+        return getLevelsByPrice(side);
     }
 
     /** Returns the {@link BookDigest} of the totals and the best {@code depth} levels of each side. */
@@ -167,7 +157,7 @@ public final class ReferenceBook {
     }
 
     public boolean isOpen(int session, long firstOrderId) {
-        return getOrders(session).containsKey(firstOrderId);
+        return openOrders.findByFirstId(session, firstOrderId) != null;
     }
 
     /** Enters an order. {@code price} is 0 for a market order. */
@@ -242,8 +232,7 @@ public final class ReferenceBook {
         reduceRestingOrder(order, losesPriority ? order.openQuantity : order.openQuantity - openQuantity);
 
         long previousOrderId = order.orderId;
-        replacedOrders.remove(new LatestId(session, previousOrderId));
-        order.orderId = orderId;
+        openOrders.setLatestId(order, orderId);
         order.price = price;
         order.openQuantity = openQuantity;
         if (losesPriority) {
@@ -261,24 +250,20 @@ public final class ReferenceBook {
                 addRestingOrder(order);
             }
         }
-        if (order.openQuantity > 0) {
-            replacedOrders.put(new LatestId(session, orderId), order);
-        }
     }
 
     ReferenceOrder getOrder(int session, long firstOrderId) {
-        return Objects.requireNonNull(getOrders(session).get(firstOrderId));
+        return Objects.requireNonNull(openOrders.findByFirstId(session, firstOrderId));
     }
 
     /** Returns the open order of {@code session} that a replace has last given {@code orderId}, if any. */
     Optional<ReferenceOrder> findByLatestId(int session, long orderId) {
-        return Optional.ofNullable(replacedOrders.get(new LatestId(session, orderId)));
+        return Optional.ofNullable(openOrders.findByLatestId(session, orderId));
     }
 
     /** Returns the lowest first ID among the open orders of {@code session}, or 0. */
     long getLowestFirstOrderId(int session) {
-        NavigableMap<Long, ReferenceOrder> orders = ordersBySession.get(session);
-        return orders == null || orders.isEmpty() ? 0 : orders.firstKey();
+        return openOrders.getLowestFirstId(session);
     }
 
     void setStatus(MarketStatus newStatus, HaltReason newReason) {
@@ -308,7 +293,7 @@ public final class ReferenceBook {
      * less than {@code quantity}.
      */
     boolean needsMoreLevels(ReferenceOrder incoming, long quantity, int levelCount) {
-        List<ReferenceLevel> levels = getOppositeLevels(incoming).values().stream()
+        List<ReferenceLevel> levels = getOppositeLevels(incoming).stream()
                 .takeWhile(level -> incoming.acceptsPrice(level.getPrice()))
                 .limit(levelCount + 1L)
                 .toList();
@@ -355,7 +340,7 @@ public final class ReferenceBook {
         long quantity = 0;
         long orderCount = 0;
         int levelCount = 0;
-        for (ReferenceLevel level : getOppositeLevels(incoming).values()) {
+        for (ReferenceLevel level : getOppositeLevels(incoming)) {
             if (!incoming.acceptsPrice(level.getPrice())) {
                 break;
             }
@@ -465,7 +450,7 @@ public final class ReferenceBook {
         trades.breakTrade(fills.get(0).matchId());
         symbolSequence++;
         for (ReportDecoder fill : fills) {
-            ReferenceOrder order = getOrders(fill.session()).get(fill.firstOrderId());
+            ReferenceOrder order = openOrders.findByFirstId(fill.session(), fill.firstOrderId());
             if (order == null) {
                 order = new ReferenceOrder(fill.session(), fill.firstOrderId(), fill.side(), 0, 0, 0);
                 order.orderId = fill.orderId();
@@ -496,7 +481,7 @@ public final class ReferenceBook {
         if (order.isDayLimit()) {
             getSide(order.side).addOrder(order, order.exchangeOrderId);
         }
-        getOrders(order.session).put(order.firstOrderId, order);
+        openOrders.addOrder(order);
         reporter.countOpenOrders(order, 1);
     }
 
@@ -509,8 +494,7 @@ public final class ReferenceBook {
     private void reduceRestingOrder(ReferenceOrder order, int quantity, int queuedQuantity) {
         order.openQuantity -= quantity;
         if (order.openQuantity == 0) {
-            getOrders(order.session).remove(order.firstOrderId);
-            replacedOrders.remove(new LatestId(order.session, order.orderId));
+            openOrders.removeOrder(order);
             reporter.countOpenOrders(order, -1);
         }
         if (order.isDayLimit()) {
@@ -541,19 +525,15 @@ public final class ReferenceBook {
 
     private long hashLevels(Side side, int depth) {
         long hash = 0;
-        Iterator<ReferenceLevel> levels = getLevelsByPrice(side).values().iterator();
-        for (int levelIndex = 0; levelIndex < depth && levels.hasNext(); levelIndex++) {
-            ReferenceLevel level = levels.next();
+        ReferenceLevels levels = getLevelsByPrice(side);
+        for (int levelIndex = 0; levelIndex < Math.min(depth, levels.size()); levelIndex++) {
+            ReferenceLevel level = levels.get(levelIndex);
             hash += BookDigest.hashLevel(side, levelIndex, level.getPrice(), level.quantity, level.getOrderCount());
         }
         return hash;
     }
 
-    private NavigableMap<Long, ReferenceOrder> getOrders(int session) {
-        return ordersBySession.computeIfAbsent(session, unused -> new TreeMap<>());
-    }
-
-    private NavigableMap<Integer, ReferenceLevel> getLevelsByPrice(Side side) {
+    private ReferenceLevels getLevelsByPrice(Side side) {
         return getSide(side).displayedLevels;
     }
 
@@ -565,7 +545,7 @@ public final class ReferenceBook {
         return order.side == Side.BUY ? offers : bids;
     }
 
-    private NavigableMap<Integer, ReferenceLevel> getOppositeLevels(ReferenceOrder order) {
+    private ReferenceLevels getOppositeLevels(ReferenceOrder order) {
         return getOppositeSide(order).displayedLevels;
     }
 }

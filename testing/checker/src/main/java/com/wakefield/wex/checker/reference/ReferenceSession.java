@@ -1,7 +1,7 @@
 package com.wakefield.wex.checker.reference;
 
 import com.wakefield.wex.protocol.MarketRules;
-import com.wakefield.wex.protocol.SessionRules;
+import com.wakefield.wex.protocol.control.SessionRules;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;

@@ -3,20 +3,17 @@ package com.wakefield.wex.checker.reference;
 import com.wakefield.wex.protocol.codec.Side;
 import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The day limit orders of one side of a reference book, best price first. */
 final class ReferenceSide {
-    final NavigableMap<Integer, ReferenceLevel> displayedLevels;
+    final ReferenceLevels displayedLevels;
 
-    private final NavigableMap<Integer, ReferenceLevel> hiddenLevels;
+    private final ReferenceLevels hiddenLevels;
     private final Comparator<Integer> bestFirst;
     private int reserveOrderCount;
 
@@ -32,8 +29,8 @@ final class ReferenceSide {
 
     ReferenceSide(Side side) {
         bestFirst = side == Side.BUY ? Comparator.reverseOrder() : Comparator.naturalOrder();
-        displayedLevels = new TreeMap<>(bestFirst);
-        hiddenLevels = new TreeMap<>(bestFirst);
+        displayedLevels = new ReferenceLevels(side);
+        hiddenLevels = new ReferenceLevels(side);
     }
 
     boolean hasHiddenShares() {
@@ -43,8 +40,8 @@ final class ReferenceSide {
     /** Returns the order that trades next, or null. */
     @Nullable
     ReferenceOrder findFirstOrder() {
-        ReferenceOrder displayed = getFirstOrder(displayedLevels.firstEntry());
-        ReferenceOrder hidden = getFirstOrder(hiddenLevels.firstEntry());
+        ReferenceOrder displayed = getFirstOrder(displayedLevels);
+        ReferenceOrder hidden = getFirstOrder(hiddenLevels);
         boolean isHiddenFirst =
                 displayed == null || (hidden != null && bestFirst.compare(hidden.price, displayed.price) < 0);
         return isHiddenFirst ? hidden : displayed;
@@ -52,14 +49,13 @@ final class ReferenceSide {
 
     /** Returns the first displayed and the first hidden order. */
     Stream<ReferenceOrder> listBestOrders() {
-        return Stream.of(displayedLevels, hiddenLevels)
-                .flatMap(levels -> Stream.ofNullable(getFirstOrder(levels.firstEntry())));
+        return Stream.of(displayedLevels, hiddenLevels).flatMap(levels -> Stream.ofNullable(getFirstOrder(levels)));
     }
 
     /** Returns the best price at which any order rests, of those that follow {@code price}, or null. */
     @Nullable
     Integer findNextPrice(int price) {
-        return Stream.of(displayedLevels.higherKey(price), hiddenLevels.higherKey(price))
+        return Stream.of(displayedLevels.findNextPrice(price), hiddenLevels.findNextPrice(price))
                 .filter(Objects::nonNull)
                 .min(bestFirst)
                 .orElse(null);
@@ -73,7 +69,8 @@ final class ReferenceSide {
         ReferenceOrder first = findFirstOrder();
         Integer price = first == null ? null : first.price;
         for (; price != null && acceptsPrice.test(price); price = findNextPrice(price)) {
-            if (!visitLevel(displayedLevels.get(price), visitor) || !visitLevel(hiddenLevels.get(price), visitor)) {
+            if (!visitLevel(displayedLevels.findLevel(price), visitor)
+                    || !visitLevel(hiddenLevels.findLevel(price), visitor)) {
                 return null;
             }
         }
@@ -82,7 +79,7 @@ final class ReferenceSide {
 
     /** Puts {@code order} behind the others of its level, under {@code exchangeOrderId}. */
     void addOrder(ReferenceOrder order, long exchangeOrderId) {
-        ReferenceLevel level = getLevels(order).computeIfAbsent(order.price, ReferenceLevel::new);
+        ReferenceLevel level = getLevels(order).getOrAddLevel(order.price);
         order.queuedId = exchangeOrderId;
         order.queuedQuantity = order.getSliceQuantity(order.openQuantity);
         level.appendOrder(order);
@@ -100,11 +97,11 @@ final class ReferenceSide {
             reserveOrderCount -= order.isReserve() ? 1 : 0;
         }
         if (level.getOrderCount() == 0) {
-            getLevels(order).remove(order.price);
+            getLevels(order).removeLevel(order.price);
         }
     }
 
-    private NavigableMap<Integer, ReferenceLevel> getLevels(ReferenceOrder order) {
+    private ReferenceLevels getLevels(ReferenceOrder order) {
         return order.isHidden() ? hiddenLevels : displayedLevels;
     }
 
@@ -123,7 +120,7 @@ final class ReferenceSide {
         return continues;
     }
 
-    private static @Nullable ReferenceOrder getFirstOrder(Map.@Nullable Entry<Integer, ReferenceLevel> level) {
-        return level == null ? null : level.getValue().getFirstOrder();
+    private static @Nullable ReferenceOrder getFirstOrder(ReferenceLevels levels) {
+        return levels.isEmpty() ? null : levels.get(0).getFirstOrder();
     }
 }

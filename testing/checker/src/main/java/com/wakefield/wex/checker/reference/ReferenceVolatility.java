@@ -5,7 +5,6 @@ import com.wakefield.wex.protocol.auction.VolatilityRules;
 import com.wakefield.wex.protocol.codec.Side;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Limit up-limit down in one symbol of the reference book. */
@@ -89,7 +88,10 @@ final class ReferenceVolatility {
     }
 
     Optional<ReferenceOrder> findOrderThroughBand() {
-        return (bands == null ? Stream.<Side>empty() : SIDES.stream())
+        if (bands == null) {
+            return Optional.empty();
+        }
+        return SIDES.stream()
                 .flatMap(book::listBestOrders)
                 .filter(order -> !allowsPrice(order.side, order.price))
                 .findFirst();

@@ -25,7 +25,7 @@ class HistoryFileTest {
 
     @BeforeEach
     void recordSeveralBlocks(@TempDir Path outputDirectory) throws IOException {
-        try (HistoryWriter writer = HistoryFile.createWriter(outputDirectory, "feed", System::nanoTime, 1 << 20)) {
+        try (HistoryWriter writer = HistoryFile.createWriter(outputDirectory, "feed", System::nanoTime)) {
             recordedDigests.forEach(digest -> writer.recordBook(1, 2, 3, 10, digest, System.nanoTime()));
         }
         history = HistoryFile.findAll(outputDirectory).get(0);

@@ -3,7 +3,7 @@ package com.wakefield.wex.load.chaos;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
-import com.wakefield.wex.config.EnumNames;
+import com.wakefield.wex.config.text.EnumNames;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -32,9 +32,9 @@ public final class ChaosCommand implements Callable<Integer> {
             names = "--scenario",
             paramLabel = "NAME",
             defaultValue = "random",
-            description =
-                    "random (the default), hot-symbol-failover, lagging-subscribers, retry-storm, "
-                            + "slow-machines, slow-links, interrupted-fetches, repeated-handover, fix-failover or replica-set-kill.")
+            description = "random (the default), hot-symbol-failover, lagging-subscribers, retry-storm, "
+                    + "slow-machines, slow-links, unreachable-primaries, interrupted-fetches, "
+                    + "repeated-handover, fix-failover or replica-set-kill.")
     private String scenarioName;
 
     @Option(
@@ -44,7 +44,7 @@ public final class ChaosCommand implements Callable<Integer> {
     private int minFaultCount;
 
     @Mixin
-    private TrialOptions options;
+    private FaultTestOptions options;
 
     @Override
     public Integer call() throws IOException, InterruptedException {

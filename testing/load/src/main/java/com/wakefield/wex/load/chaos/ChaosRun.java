@@ -3,13 +3,13 @@ package com.wakefield.wex.load.chaos;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.wakefield.wex.checker.digest.Promise;
-import com.wakefield.wex.config.AccessProtocol;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.ClusterSettings;
-import com.wakefield.wex.config.EnumNames;
-import com.wakefield.wex.config.TextFiles;
-import com.wakefield.wex.load.LoadRun;
-import com.wakefield.wex.load.LoadSummary;
+import com.wakefield.wex.config.accounts.AccessProtocol;
+import com.wakefield.wex.config.cluster.ClusterSettings;
+import com.wakefield.wex.config.text.EnumNames;
+import com.wakefield.wex.config.text.TextFiles;
+import com.wakefield.wex.load.run.LoadRun;
+import com.wakefield.wex.load.run.LoadSummary;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -19,33 +19,34 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 
 /** One run of a campaign: a new cluster, load, a scenario's faults, and the check. */
-record ChaosRun(Scenario scenario, TrialOptions options, long seed, PrintWriter output, PrintWriter progress) {
+record ChaosRun(Scenario scenario, FaultTestOptions options, long seed, PrintWriter output, PrintWriter progress) {
 
     /** Returns the injected faults. Throws if the run failed. */
     List<Fault> execute() throws IOException, InterruptedException {
         SplittableRandom random = new SplittableRandom(seed);
         ClusterSettings settings = scenario.chooseSettings(random);
-        try (Trial trial = options.createTrial("wex-chaos-" + seed + "-", settings)) {
+        try (FaultTestRun testRun = options.createTestRun("wex-chaos-" + seed + "-", settings)) {
             progress.println(describeRun() + " with "
-                    + trial.getDirectory().clusterFile().settings());
+                    + testRun.getDirectory().clusterFile().settings());
             try {
-                return runTrial(trial, random);
+                return runFaultTest(testRun, random);
             } catch (IOException | RuntimeException e) {
-                trial.keepFiles(progress);
+                testRun.keepFiles(progress);
                 throw new IllegalStateException(describeRun() + " failed: " + e.getMessage(), e);
             }
         }
     }
 
-    private List<Fault> runTrial(Trial trial, SplittableRandom random) throws IOException, InterruptedException {
+    private List<Fault> runFaultTest(FaultTestRun testRun, SplittableRandom random)
+            throws IOException, InterruptedException {
         if (scenario.needsProxy()) {
-            trial.routeLinksThroughProxy();
+            testRun.routeLinksThroughProxy();
         }
-        trial.getCluster().startNodes(Trial.READY_TIMEOUT, progress::println);
-        FaultInjector injector = new FaultInjector(trial, progress);
+        testRun.getCluster().startNodes(FaultTestRun.READY_TIMEOUT, progress::println);
+        FaultInjector injector = new FaultInjector(testRun, progress);
         ClusterConfig config = injector.getConfig();
         boolean hasFix = config.getFixShardCount() > 0;
-        LoadRun load = trial.startSurge(
+        LoadRun load = testRun.startSurge(
                 progress,
                 "--rate=" + options.rate,
                 "--seconds=" + options.seconds,
@@ -54,20 +55,20 @@ record ChaosRun(Scenario scenario, TrialOptions options, long seed, PrintWriter 
                 "--fix-sessions="
                         + (hasFix ? config.getAccounts(AccessProtocol.FIX).size() : 0),
                 "--fix-drop-copies=" + (hasFix ? 1 : 0),
-                "--timeout=" + Trial.READY_TIMEOUT.toSeconds(),
+                "--timeout=" + FaultTestRun.READY_TIMEOUT.toSeconds(),
                 "--hot-symbol-rate=" + scenario.getHotSymbolRate(options.rate),
-                "--subscriber-groups=" + writeSubscriberGroups(trial));
+                "--subscriber-groups=" + writeSubscriberGroups(testRun));
         load.setInjectedOutageCheck(() -> injector.hasFeedOutage() || injector.hasPartitionOutage());
         CompletableFuture<Boolean> feedOutageAtPeakEnd = CompletableFuture.supplyAsync(
                 injector::hasFeedOutage,
                 CompletableFuture.delayedExecutor(load.getTimeUntilPeakEnd().toNanos(), NANOSECONDS));
         scenario.injectFaults(injector, load, random);
-        injector.waitUntilReady(trial.getDirectory().getNodes());
+        injector.waitUntilReady(testRun.getDirectory().getNodes());
         LoadSummary summary = load.awaitSummary();
 
         // The feeds' deadline starts when load eases. It presumes one publisher per partition and one relay per tier.
         boolean checksCatchUp = !feedOutageAtPeakEnd.join();
-        CheckReport check = trial.stopAndCheck();
+        CheckReport check = testRun.stopAndCheck();
         if (!check.isClean() && (checksCatchUp || !check.violatesOnly(Promise.FEED_CATCH_UP))) {
             output.println(check.text());
             throw new IllegalStateException("the check is not clean");
@@ -88,9 +89,9 @@ record ChaosRun(Scenario scenario, TrialOptions options, long seed, PrintWriter 
         return injector.getFaults();
     }
 
-    private Path writeSubscriberGroups(Trial trial) {
+    private Path writeSubscriberGroups(FaultTestRun testRun) {
         int groupSize = Math.max(1, options.getSubscriberCount(scenario.getSubscriberMultiplier()) / 2);
-        Path file = trial.getPath().resolve("subscribers.csv");
+        Path file = testRun.getPath().resolve("subscribers.csv");
         TextFiles.write(
                 file,
                 "group,count,read_bytes_per_second,stall_ms\nhealthy," + groupSize + ",,\nslow," + groupSize

@@ -1,11 +1,11 @@
 package com.wakefield.wex.load.chaos;
 
 import com.wakefield.wex.config.ClusterDirectory;
-import com.wakefield.wex.config.ClusterSettings;
-import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.cluster.ClusterSettings;
+import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.launcher.LocalCluster;
-import com.wakefield.wex.load.LoadRun;
-import com.wakefield.wex.load.LoadSummary;
+import com.wakefield.wex.load.run.LoadRun;
+import com.wakefield.wex.load.run.LoadSummary;
 import com.wakefield.wex.server.console.Console;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -35,33 +35,33 @@ public final class DemoCommand implements Callable<Integer> {
     private boolean keep;
 
     @Mixin
-    private TrialOptions options;
+    private FaultTestOptions options;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         PrintWriter progress = spec.commandLine().getErr();
         PrintWriter output = spec.commandLine().getOut();
-        Trial trial = options.createTrial("wex-demo-", ClusterSettings.DEFAULTS);
+        FaultTestRun testRun = options.createTestRun("wex-demo-", ClusterSettings.DEFAULTS);
         boolean clean;
-        try (trial) {
-            clean = runTrial(trial, progress, output);
+        try (testRun) {
+            clean = runFaultTest(testRun, progress, output);
             if (keep) {
-                trial.keepFiles(progress);
+                testRun.keepFiles(progress);
             }
         }
         if (keep) {
-            restartDetached(trial.getDirectory(), progress, output);
+            restartDetached(testRun.getDirectory(), progress, output);
         }
         return clean ? 0 : 1;
     }
 
     /** Returns whether the check is clean. */
-    private boolean runTrial(Trial trial, PrintWriter progress, PrintWriter output)
+    private boolean runFaultTest(FaultTestRun testRun, PrintWriter progress, PrintWriter output)
             throws IOException, InterruptedException {
-        LocalCluster cluster = trial.getCluster();
-        cluster.startNodes(Trial.READY_TIMEOUT, progress::println);
-        progress.println("watch it at " + getConsoleUri(trial.getDirectory()));
-        LoadRun load = trial.startSurge(
+        LocalCluster cluster = testRun.getCluster();
+        cluster.startNodes(FaultTestRun.READY_TIMEOUT, progress::println);
+        progress.println("watch it at " + getConsoleUri(testRun.getDirectory()));
+        LoadRun load = testRun.startSurge(
                 progress,
                 "--rate=" + options.rate,
                 "--seconds=" + options.seconds,
@@ -70,14 +70,14 @@ public final class DemoCommand implements Callable<Integer> {
         load.waitUntilPeak();
         Thread.sleep(load.getTimeUntilPeakEnd().toMillis() / 2);
 
-        NodeConfig oldPrimary = cluster.waitForPrimary(HOTTEST_SYMBOL_PARTITION, Trial.READY_TIMEOUT);
+        NodeConfig oldPrimary = cluster.waitForPrimary(HOTTEST_SYMBOL_PARTITION, FaultTestRun.READY_TIMEOUT);
         progress.println("kill -9 " + oldPrimary.name() + ", the primary of the hottest symbol's partition");
         cluster.killNodes(List.of(oldPrimary));
-        NodeConfig newPrimary = cluster.waitForPrimary(HOTTEST_SYMBOL_PARTITION, Trial.READY_TIMEOUT);
+        NodeConfig newPrimary = cluster.waitForPrimary(HOTTEST_SYMBOL_PARTITION, FaultTestRun.READY_TIMEOUT);
         LoadSummary summary = load.awaitSummary();
 
         progress.println("checking what every client sent and received against the journals");
-        CheckReport check = trial.stopAndCheck();
+        CheckReport check = testRun.stopAndCheck();
         output.println(
                 "Killed the primary " + oldPrimary.name() + " at the peak; " + newPrimary.name() + " took over.");
         output.println(summary);
@@ -85,10 +85,10 @@ public final class DemoCommand implements Callable<Integer> {
         return check.isClean();
     }
 
-    /** The trial's nodes have been stopped for the check, and could not have outlived this process anyway. */
+    /** The run's nodes have been stopped for the check, and could not have outlived this process anyway. */
     private static void restartDetached(ClusterDirectory directory, PrintWriter progress, PrintWriter output)
             throws InterruptedException {
-        LocalCluster.createDetached(directory).startNodes(Trial.READY_TIMEOUT, progress::println);
+        LocalCluster.createDetached(directory).startNodes(FaultTestRun.READY_TIMEOUT, progress::println);
         Path path = directory.path();
         output.println("Console:  " + getConsoleUri(directory));
         output.println("Add load: wex load --dir " + path + " --output " + path.resolveSibling("more-load")

@@ -1,7 +1,7 @@
 package com.wakefield.wex.load.chaos;
 
-import com.wakefield.wex.config.EnumNames;
-import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.text.EnumNames;
 
 /** One injected fault. */
 record Fault(Type type, NodeConfig node) {

@@ -5,8 +5,9 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.EnumNames;
-import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.text.EnumNames;
 import com.wakefield.wex.launcher.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -22,22 +23,22 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
 
-/** Applies faults to the nodes of a trial, and records each in the trial's faults.log. Thread-safe. */
+/** Applies faults to the nodes of a run, and records each in its faults.log. Thread-safe. */
 final class FaultInjector {
     private static final long SHORT_PAUSE_MS = 15;
     private static final long LINK_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    private final Trial trial;
+    private final FaultTestRun testRun;
     private final LocalCluster cluster;
     private final ClusterConfig config;
     private final PrintWriter progress;
     private final FeedOutages feedOutages;
     private final List<Fault> faults = new CopyOnWriteArrayList<>();
 
-    FaultInjector(Trial trial, PrintWriter progress) {
-        this.trial = trial;
-        this.cluster = trial.getCluster();
-        this.config = trial.getDirectory().loadConfig();
+    FaultInjector(FaultTestRun testRun, PrintWriter progress) {
+        this.testRun = testRun;
+        this.cluster = testRun.getCluster();
+        this.config = testRun.getDirectory().loadConfig();
         this.progress = progress;
         this.feedOutages = new FeedOutages(config.nodes());
     }
@@ -61,7 +62,7 @@ final class FaultInjector {
     List<NodeConfig> findPrimaries() throws InterruptedException {
         List<NodeConfig> primaries = new ArrayList<>();
         for (int partition = 0; partition < config.getPartitionCount(); partition++) {
-            primaries.add(cluster.waitForPrimary(partition, Trial.READY_TIMEOUT));
+            primaries.add(cluster.waitForPrimary(partition, FaultTestRun.READY_TIMEOUT));
         }
         return primaries;
     }
@@ -69,13 +70,13 @@ final class FaultInjector {
     List<NodeConfig> findFixPrimaries() throws InterruptedException {
         List<NodeConfig> primaries = new ArrayList<>();
         for (int shard = 0; shard < config.getFixShardCount(); shard++) {
-            primaries.add(cluster.waitForPrimary(config.getFixGateways(shard), Trial.READY_TIMEOUT));
+            primaries.add(cluster.waitForPrimary(config.getFixGateways(shard), FaultTestRun.READY_TIMEOUT));
         }
         return primaries;
     }
 
     void waitUntilReady(List<NodeConfig> nodes) throws InterruptedException {
-        cluster.waitUntilReady(nodes, Trial.READY_TIMEOUT);
+        cluster.waitUntilReady(nodes, FaultTestRun.READY_TIMEOUT);
         feedOutages.onReady(nodes);
     }
 
@@ -125,25 +126,34 @@ final class FaultInjector {
 
     void cutLinks(Fault.Type type, NodeConfig node) throws IOException {
         recordFaults(type, List.of(node));
-        trial.getProxy().setBlocked(node, type != Fault.Type.CUT_OUTBOUND, type != Fault.Type.CUT_INBOUND);
+        testRun.getProxy().setBlocked(node, type != Fault.Type.CUT_OUTBOUND, type != Fault.Type.CUT_INBOUND);
         feedOutages.onUnreachable(List.of(node));
+    }
+
+    /** Cuts {@code replicas} off from all gateways, and from no other node, for {@code durationMs}. */
+    void cutGatewayLinks(List<NodeConfig> replicas, long durationMs) throws IOException, InterruptedException {
+        recordFaults(Fault.Type.CUT_LINKS, replicas);
+        setGatewayLinksBlocked(replicas, true);
+        Thread.sleep(durationMs);
+        logEvent("restore-links", replicas);
+        setGatewayLinksBlocked(replicas, false);
     }
 
     void delayLinks(List<NodeConfig> nodes) throws IOException {
         recordFaults(Fault.Type.DELAY_LINKS, nodes);
-        nodes.forEach(node -> trial.getProxy().setDelayNs(node, LINK_DELAY_NS));
+        nodes.forEach(node -> testRun.getProxy().setDelayNs(node, LINK_DELAY_NS));
     }
 
     void restoreLinks(NodeConfig node) throws IOException {
         logEvent("restore-links", List.of(node));
-        trial.getProxy().setBlocked(node, false, false);
-        trial.getProxy().setDelayNs(node, 0);
+        testRun.getProxy().setBlocked(node, false, false);
+        testRun.getProxy().setDelayNs(node, 0);
         feedOutages.onReachable(List.of(node));
     }
 
     void resetLinks(NodeConfig node) throws IOException {
         recordFaults(Fault.Type.RESET_LINKS, List.of(node));
-        trial.getProxy().closeConnections(node);
+        testRun.getProxy().closeConnections(node);
     }
 
     void restartWithEmptyDisk(NodeConfig node) throws IOException {
@@ -154,7 +164,7 @@ final class FaultInjector {
     /** Restarts {@code node}, and returns once it has logged {@code logText}, or after {@code timeout}. */
     void restartUntilLogged(NodeConfig node, String logText, Duration timeout)
             throws IOException, InterruptedException {
-        Path logFile = trial.getDirectory().getLogFile(node);
+        Path logFile = testRun.getDirectory().getLogFile(node);
         int logLength = Files.readString(logFile, ISO_8859_1).length();
         restartNodes(List.of(node));
         long startNs = System.nanoTime();
@@ -171,7 +181,7 @@ final class FaultInjector {
     void saveDiskImage(NodeConfig node) throws IOException, InterruptedException {
         logEvent("save-disk-image", List.of(node));
         cluster.setPaused(List.of(node), true);
-        Path dataDirectory = trial.getDirectory().getDataDirectory(node);
+        Path dataDirectory = testRun.getDirectory().getDataDirectory(node);
         try (Stream<Path> paths = Files.walk(dataDirectory)) {
             for (Path path : paths.toList()) {
                 Files.copy(path, getImageDirectory(node).resolve(dataDirectory.relativize(path)));
@@ -182,7 +192,7 @@ final class FaultInjector {
 
     void restartFromDiskImage(NodeConfig node) throws IOException {
         killAndDeleteData(Fault.Type.ROLL_BACK_DISK, node);
-        Files.move(getImageDirectory(node), trial.getDirectory().getDataDirectory(node));
+        Files.move(getImageDirectory(node), testRun.getDirectory().getDataDirectory(node));
         restartNodes(List.of(node));
     }
 
@@ -190,11 +200,17 @@ final class FaultInjector {
         recordFaults(type, List.of(node));
         cluster.killNodes(List.of(node));
         feedOutages.onStopped(List.of(node));
-        IoUtil.delete(trial.getDirectory().getDataDirectory(node).toFile(), false);
+        IoUtil.delete(testRun.getDirectory().getDataDirectory(node).toFile(), false);
+    }
+
+    private void setGatewayLinksBlocked(List<NodeConfig> replicas, boolean blocked) {
+        for (NodeConfig gateway : config.getNodes(NodeKind.GATEWAY)) {
+            replicas.forEach(replica -> testRun.getProxy().setPairBlocked(gateway, replica, blocked));
+        }
     }
 
     private Path getImageDirectory(NodeConfig node) {
-        return trial.getDirectory().getDataRoot().resolve(node.name() + ".image");
+        return testRun.getDirectory().getDataRoot().resolve(node.name() + ".image");
     }
 
     private void recordFaults(Fault.Type type, List<NodeConfig> nodes) throws IOException {
@@ -207,6 +223,6 @@ final class FaultInjector {
                 + String.join(" ", nodes.stream().map(NodeConfig::name).toList());
         progress.println(line);
         Instant time = Instant.now().truncatedTo(ChronoUnit.MILLIS);
-        Files.writeString(trial.getPath().resolve("faults.log"), time + " " + line + "\n", CREATE, APPEND);
+        Files.writeString(testRun.getPath().resolve("faults.log"), time + " " + line + "\n", CREATE, APPEND);
     }
 }

@@ -1,7 +1,7 @@
 package com.wakefield.wex.load.chaos;
 
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeKind;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeKind;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;

@@ -1,8 +1,8 @@
 package com.wakefield.wex.load.chaos;
 
-import com.wakefield.wex.config.ClusterFile;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.cluster.ClusterFile;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Network;
@@ -34,6 +34,7 @@ final class LinkProxy implements AutoCloseable {
     private final Set<Pipe> pipes = new HashSet<>();
     private final Set<String> blockedReceivers = new HashSet<>();
     private final Set<String> blockedSenders = new HashSet<>();
+    private final Set<List<String>> blockedPairs = new HashSet<>();
     private final Map<String, Long> delaysNsBySender = new HashMap<>();
     private final ByteBuffer readBuffer = ByteBuffer.allocate(BUFFER_BYTES);
     private volatile boolean closed;
@@ -93,6 +94,18 @@ final class LinkProxy implements AutoCloseable {
                 .join();
     }
 
+    /** Blocks or passes both directions between {@code first} and {@code second}. */
+    void setPairBlocked(NodeConfig first, NodeConfig second, boolean blocked) {
+        CompletableFuture.runAsync(
+                        () -> {
+                            setMembership(blockedPairs, List.of(first.name(), second.name()), blocked);
+                            setMembership(blockedPairs, List.of(second.name(), first.name()), blocked);
+                            pipes.forEach(Pipe::updateInterest);
+                        },
+                        loop::execute)
+                .join();
+    }
+
     /** Delays all that {@code node} sends from now on by {@code delayNs}. */
     void setDelayNs(NodeConfig node, long delayNs) {
         CompletableFuture.runAsync(() -> delaysNsBySender.put(node.name(), delayNs), loop::execute)
@@ -130,11 +143,11 @@ final class LinkProxy implements AutoCloseable {
         return listener.getEndpoint().port();
     }
 
-    private static void setMembership(Set<String> names, String name, boolean member) {
+    private static <T> void setMembership(Set<T> elements, T element, boolean member) {
         if (member) {
-            names.add(name);
+            elements.add(element);
         } else {
-            names.remove(name);
+            elements.remove(element);
         }
     }
 
@@ -224,7 +237,9 @@ final class LinkProxy implements AutoCloseable {
         }
 
         private boolean isBlocked() {
-            return blockedSenders.contains(sender.nodeName) || blockedReceivers.contains(receiver.nodeName);
+            return blockedSenders.contains(sender.nodeName)
+                    || blockedReceivers.contains(receiver.nodeName)
+                    || (!blockedPairs.isEmpty() && blockedPairs.contains(List.of(sender.nodeName, receiver.nodeName)));
         }
     }
 }

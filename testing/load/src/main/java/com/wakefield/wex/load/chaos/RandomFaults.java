@@ -1,11 +1,11 @@
 package com.wakefield.wex.load.chaos;
 
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.ClusterSettings;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.config.SettingsTable;
-import com.wakefield.wex.load.LoadRun;
+import com.wakefield.wex.config.cluster.ClusterSettings;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.cluster.SettingsTable;
+import com.wakefield.wex.load.run.LoadRun;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;

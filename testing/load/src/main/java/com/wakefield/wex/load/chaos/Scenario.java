@@ -1,10 +1,10 @@
 package com.wakefield.wex.load.chaos;
 
-import com.wakefield.wex.config.ClusterSettings;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeKind;
-import com.wakefield.wex.config.SettingsTable;
-import com.wakefield.wex.load.LoadRun;
+import com.wakefield.wex.config.cluster.ClusterSettings;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.cluster.SettingsTable;
+import com.wakefield.wex.load.run.LoadRun;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -139,6 +139,27 @@ enum Scenario {
             injector.cutLinks(Fault.Type.CUT_LINKS, lastGateway);
             Thread.sleep(stepMs);
             injector.restoreLinks(lastGateway);
+        }
+    },
+
+    /** The gateways reach only one backup of each partition, so the primary hands over to it. */
+    UNREACHABLE_PRIMARIES {
+        @Override
+        boolean needsProxy() {
+            return true;
+        }
+
+        @Override
+        void injectFaults(FaultInjector injector, LoadRun load, SplittableRandom random)
+                throws IOException, InterruptedException {
+            waitForRandomTimeAtPeak(load, random);
+            List<NodeConfig> cutReplicas = new ArrayList<>();
+            for (NodeConfig primary : injector.findPrimaries()) {
+                List<NodeConfig> backups = new ArrayList<>(injector.getConfig().getReplicas(primary.partition()));
+                backups.remove(primary);
+                cutReplicas.addAll(List.of(primary, RandomFaults.chooseElement(backups, random)));
+            }
+            injector.cutGatewayLinks(cutReplicas, SLOWDOWN_MS);
         }
     },
 

@@ -1,15 +1,12 @@
 package com.wakefield.wex.load.check;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
-import com.fasterxml.jackson.annotation.JsonCreator;
-import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.wakefield.wex.checker.digest.Digest;
-import com.wakefield.wex.checker.digest.SequenceDeltas;
-import com.wakefield.wex.config.AtomicFile;
-import com.wakefield.wex.config.InputException;
+import com.wakefield.wex.config.text.AtomicFile;
+import com.wakefield.wex.config.text.InputException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -25,12 +22,9 @@ final class DigestFile {
     private static final int VERSION = 4;
     private static final String MAGIC = "wex-digest ";
     private static final byte[] HEADER = (MAGIC + VERSION + "\n").getBytes(StandardCharsets.US_ASCII);
-    /** A digest of the third release has further fields. */
     private static final JsonMapper JSON = JsonMapper.builder()
-            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .visibility(PropertyAccessor.GETTER, Visibility.NONE)
             .visibility(PropertyAccessor.FIELD, Visibility.ANY)
-            .addMixIn(SequenceDeltas.class, SequenceDeltasAsArray.class)
             .build();
 
     private DigestFile() {}
@@ -71,14 +65,5 @@ final class DigestFile {
         } catch (IOException e) {
             return false;
         }
-    }
-
-    @SuppressWarnings({"UnusedMethod", "UnusedVariable"}) // Jackson applies the annotations to SequenceDeltas.
-    private abstract static class SequenceDeltasAsArray {
-        @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-        SequenceDeltasAsArray(long[] deltas) {}
-
-        @JsonValue
-        abstract long[] toArray();
     }
 }

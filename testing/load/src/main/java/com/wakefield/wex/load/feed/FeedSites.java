@@ -1,7 +1,7 @@
 package com.wakefield.wex.load.feed;
 
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.marketdata.FeedTopology;
 import com.wakefield.wex.transport.Endpoint;
 import java.util.List;

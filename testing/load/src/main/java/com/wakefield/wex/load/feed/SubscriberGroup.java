@@ -3,8 +3,8 @@ package com.wakefield.wex.load.feed;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.client.feed.Conflation;
-import com.wakefield.wex.config.CsvReader;
-import com.wakefield.wex.config.InputException;
+import com.wakefield.wex.config.csv.CsvReader;
+import com.wakefield.wex.config.text.InputException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -5,11 +5,11 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.wakefield.wex.checker.history.History;
 import com.wakefield.wex.client.feed.FeedTransport;
-import com.wakefield.wex.config.Listing;
+import com.wakefield.wex.config.market.Listing;
 import com.wakefield.wex.load.feed.LoadSubscriber.FinalBook;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.server.cpu.CpuAffinity;
-import com.wakefield.wex.transport.DescriptorBudget;
+import com.wakefield.wex.transport.auth.DescriptorBudget;
 import com.wakefield.wex.transport.system.SystemClock;
 import java.io.IOException;
 import java.io.PrintWriter;

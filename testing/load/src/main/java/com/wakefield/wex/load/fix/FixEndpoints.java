@@ -1,12 +1,12 @@
 package com.wakefield.wex.load.fix;
 
-import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.Service;
+import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.launcher.HealthClient;
 import com.wakefield.wex.transport.Endpoint;
-import com.wakefield.wex.transport.Node;
+import com.wakefield.wex.transport.node.Node;
 import java.security.cert.CertificateException;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package com.wakefield.wex.load.fix;
 
-import com.wakefield.wex.config.Account;
+import com.wakefield.wex.config.accounts.Account;
 import com.wakefield.wex.fix.message.Fields;
-import com.wakefield.wex.load.SessionClient;
+import com.wakefield.wex.load.client.SessionClient;
 import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ReportDecoder;

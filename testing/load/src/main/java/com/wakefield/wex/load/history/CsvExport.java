@@ -4,7 +4,7 @@ import com.wakefield.wex.checker.history.History;
 import com.wakefield.wex.checker.history.HistoryListener;
 import com.wakefield.wex.checker.history.HistoryMerger;
 import com.wakefield.wex.checker.history.HistoryReader;
-import com.wakefield.wex.config.CsvWriter;
+import com.wakefield.wex.config.csv.CsvWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Predicate;

@@ -2,9 +2,9 @@ package com.wakefield.wex.load.history;
 
 import com.wakefield.wex.checker.history.History;
 import com.wakefield.wex.checker.history.HistoryReader;
-import com.wakefield.wex.config.Listing;
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.SymbolsFile;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.market.Listing;
+import com.wakefield.wex.config.market.SymbolsFile;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.attribute.Attribute;
 import com.wakefield.wex.protocol.attribute.AttributeDecoder;

@@ -3,7 +3,7 @@ package com.wakefield.wex.load.workload;
 import com.wakefield.wex.checker.history.History;
 import com.wakefield.wex.checker.history.HistoryListener;
 import com.wakefield.wex.checker.history.HistoryReader;
-import com.wakefield.wex.config.CsvReader;
+import com.wakefield.wex.config.csv.CsvReader;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.codec.Liquidity;

@@ -1,8 +1,8 @@
 package com.wakefield.wex.load.workload;
 
-import com.wakefield.wex.config.CsvWriter;
-import com.wakefield.wex.config.InputException;
-import com.wakefield.wex.config.SymbolsFile;
+import com.wakefield.wex.config.csv.CsvWriter;
+import com.wakefield.wex.config.market.SymbolsFile;
+import com.wakefield.wex.config.text.InputException;
 import com.wakefield.wex.protocol.MarketRules;
 import java.io.IOException;
 import java.nio.file.Files;

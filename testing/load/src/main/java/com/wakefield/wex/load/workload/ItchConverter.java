@@ -1,8 +1,8 @@
 package com.wakefield.wex.load.workload;
 
-import com.wakefield.wex.config.CsvWriter;
-import com.wakefield.wex.config.Listing;
-import com.wakefield.wex.config.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.csv.CsvWriter;
+import com.wakefield.wex.config.market.Listing;
 import com.wakefield.wex.protocol.Prices;
 import java.io.IOException;
 import java.util.ArrayList;

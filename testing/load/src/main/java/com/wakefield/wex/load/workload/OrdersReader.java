@@ -1,7 +1,7 @@
 package com.wakefield.wex.load.workload;
 
-import com.wakefield.wex.config.CsvReader;
 import com.wakefield.wex.config.csv.AttributeColumns;
+import com.wakefield.wex.config.csv.CsvReader;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;

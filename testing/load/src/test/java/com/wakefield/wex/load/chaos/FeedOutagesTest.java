@@ -2,9 +2,9 @@ package com.wakefield.wex.load.chaos;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.config.NodeConfig;
-import com.wakefield.wex.config.NodeCounts;
-import com.wakefield.wex.config.NodePlanner;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeCounts;
+import com.wakefield.wex.config.cluster.NodePlanner;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

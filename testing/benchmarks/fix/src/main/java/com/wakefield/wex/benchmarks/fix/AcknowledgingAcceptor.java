@@ -1,9 +1,9 @@
 package com.wakefield.wex.benchmarks.fix;
 
-import com.wakefield.wex.config.AccessProtocol;
-import com.wakefield.wex.config.Account;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
+import com.wakefield.wex.config.accounts.AccessProtocol;
+import com.wakefield.wex.config.accounts.Account;
 import com.wakefield.wex.transport.Endpoint;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;

@@ -1,11 +1,9 @@
 package com.wakefield.wex.benchmarks.matcher;
 
 import com.wakefield.wex.matching.MatchingEngine;
-import com.wakefield.wex.protocol.ControlInputs;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.MarketRules;
-import com.wakefield.wex.protocol.SessionRules;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ContinueInputEncoder;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
@@ -15,6 +13,8 @@ import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.StartDayInputEncoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputEncoder;
 import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.protocol.control.ControlInputs;
+import com.wakefield.wex.protocol.control.SessionRules;
 import org.agrona.DirectBuffer;
 
 /** Encodes journal inputs for a handler. Symbols and sessions are numbered from 1. Requests allocate nothing. */

@@ -22,7 +22,7 @@ import org.openjdk.jmh.annotations.Warmup;
  */
 @BenchmarkMode(Mode.AverageTime)
 @OutputTimeUnit(TimeUnit.NANOSECONDS)
-@OperationsPerInvocation(Contender.BATCH_SIZE)
+@OperationsPerInvocation(BenchmarkTarget.BATCH_SIZE)
 @Warmup(iterations = 3, time = 1)
 @Measurement(iterations = 5, time = 1)
 @Fork(
@@ -39,15 +39,15 @@ import org.openjdk.jmh.annotations.Warmup;
 public class MatcherBenchmark {
     @Benchmark
     public long runWex(WexMarket market) {
-        return market.contender.executeBatch();
+        return market.target.executeBatch();
     }
 
     @Benchmark
     public long runExchangeCore(ExchangeCoreMarket market) {
-        return market.contender.executeBatch();
+        return market.target.executeBatch();
     }
 
-    /** A contender and the generator that feeds it. */
+    /** A target and the generator that feeds it. */
     @State(Scope.Thread)
     public abstract static class Market {
         @Param
@@ -56,30 +56,30 @@ public class MatcherBenchmark {
         @Param("1")
         public long seed;
 
-        Contender contender;
+        BenchmarkTarget target;
         private FilteredCommands generator;
 
-        abstract Contender createContender();
+        abstract BenchmarkTarget createTarget();
 
         @Setup(Level.Trial)
         public void fillBooks() {
-            contender = createContender();
-            generator = new FilteredCommands(scenario, seed, contender);
-            for (int count = 0; count < 3 * scenario.restingOrderCount; count += Contender.BATCH_SIZE) {
+            target = createTarget();
+            generator = new FilteredCommands(scenario, seed, target);
+            for (int count = 0; count < 3 * scenario.restingOrderCount; count += BenchmarkTarget.BATCH_SIZE) {
                 generateBatch();
-                contender.executeBatch();
+                target.executeBatch();
             }
         }
 
         @Setup(Level.Invocation)
         public void generateBatch() {
-            generator.generateCommands(Contender.BATCH_SIZE);
+            generator.generateCommands(BenchmarkTarget.BATCH_SIZE);
         }
 
         @TearDown(Level.Trial)
         public void close() {
             generator.close();
-            contender.close();
+            target.close();
         }
     }
 
@@ -92,16 +92,16 @@ public class MatcherBenchmark {
         public int inputsPerEntry = 32;
 
         @Override
-        Contender createContender() {
-            return new WexContender(scenario, inputsPerEntry);
+        BenchmarkTarget createTarget() {
+            return new WexTarget(scenario, inputsPerEntry);
         }
     }
 
     /** The state of {@link #runExchangeCore}. */
     public static class ExchangeCoreMarket extends Market {
         @Override
-        Contender createContender() {
-            return new ExchangeCoreContender(scenario);
+        BenchmarkTarget createTarget() {
+            return new ExchangeCoreTarget(scenario);
         }
     }
 }

@@ -11,7 +11,7 @@ import org.openjdk.jmh.runner.options.CommandLineOptionException;
 import org.openjdk.jmh.runner.options.CommandLineOptions;
 import org.openjdk.jmh.runner.options.OptionsBuilder;
 
-/** Runs {@link MatcherBenchmark}, checks that both contenders make the same trades, and prints the ratios. */
+/** Runs {@link MatcherBenchmark}, checks that both targets make the same trades, and prints the ratios. */
 public final class MatcherComparison {
     private MatcherComparison() {}
 
@@ -26,7 +26,7 @@ public final class MatcherComparison {
                         .shouldFailOnError(true)
                         .build())
                 .run();
-        System.out.printf("%nscenario      contender            ns/command (range of forks)  speedup%n");
+        System.out.printf("%nscenario      target            ns/command (range of forks)  speedup%n");
         for (Scenario scenario : Scenario.values()) {
             List<RunResult> selected = results.stream()
                     .filter(result -> result.getParams().getParam("scenario").equals(scenario.name()))
@@ -42,7 +42,7 @@ public final class MatcherComparison {
     private static void checkSameTrades(Scenario scenario, long seed) {
         if (computeTradeDigest(new MatcherBenchmark.WexMarket(), scenario, seed)
                 != computeTradeDigest(new MatcherBenchmark.ExchangeCoreMarket(), scenario, seed)) {
-            throw new IllegalStateException("the contenders' trades differ in " + scenario + " with seed " + seed);
+            throw new IllegalStateException("the targets' trades differ in " + scenario + " with seed " + seed);
         }
     }
 
@@ -50,7 +50,7 @@ public final class MatcherComparison {
         market.scenario = scenario;
         market.seed = seed;
         market.fillBooks();
-        long digest = market.contender.executeBatch();
+        long digest = market.target.executeBatch();
         market.close();
         return digest;
     }

@@ -32,7 +32,7 @@ public final class TradingDayRun implements Runnable {
     @Override
     public void run() {
         long messagesPerSample = messageCount / SAMPLE_COUNT;
-        try (WexContender matcher = new WexContender(scenario, INPUTS_PER_ENTRY)) {
+        try (WexTarget matcher = new WexTarget(scenario, INPUTS_PER_ENTRY)) {
             MatchingEngine engine = matcher.getEngine();
             CommandGenerator generator = new CommandGenerator(scenario, seed, engine, matcher);
             System.out.println("      messages  resting orders  native bytes  heap bytes, the generator's included");
@@ -49,7 +49,7 @@ public final class TradingDayRun implements Runnable {
         }
     }
 
-    private static void runMessages(CommandGenerator generator, WexContender matcher, long count) {
+    private static void runMessages(CommandGenerator generator, WexTarget matcher, long count) {
         for (long remaining = count - 1; remaining >= 0; remaining--) {
             generator.generateCommand();
             if (remaining % INPUTS_PER_ENTRY == 0) {

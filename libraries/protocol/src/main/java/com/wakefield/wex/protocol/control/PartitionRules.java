@@ -1,0 +1,94 @@
+package com.wakefield.wex.protocol.control;
+
+import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.codec.PartitionRulesInputDecoder;
+import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
+
+/**
+ * The version of the matching rules and the limits that are in force at one position of a partition's journal.
+ *
+ * @param version see {@link MarketRules#VERSION}
+ * @param maxOpenOrders the limit of all sessions together
+ * @param maxSweepOrders the most resting orders that one incoming order may reach
+ */
+public record PartitionRules(int version, int maxOpenOrdersPerSession, int maxOpenOrders, int maxSweepOrders) {
+    public static final int UNLIMITED = Integer.MAX_VALUE;
+
+    /** Until the {@code StartDayInput}, no order can rest. */
+    public static final PartitionRules BEFORE_START_OF_DAY =
+            new PartitionRules(MarketRules.MIN_VERSION, 0, UNLIMITED, UNLIMITED);
+
+    public PartitionRules {
+        if (version < MarketRules.MIN_VERSION || version > MarketRules.VERSION) {
+            throw new IllegalStateException("journal has rulesVersion " + version + ", expected "
+                    + MarketRules.MIN_VERSION + " to " + MarketRules.VERSION);
+        }
+    }
+
+    public static PartitionRules decode(StartDayInputDecoder input) {
+        return new PartitionRules(input.rulesVersion(), input.maxOpenOrdersPerSession(), UNLIMITED, UNLIMITED);
+    }
+
+    public static PartitionRules decode(PartitionRulesInputDecoder input) {
+        return new PartitionRules(
+                input.rulesVersion(), input.maxOpenOrdersPerSession(), input.maxOpenOrders(), input.maxSweepOrders());
+    }
+
+    /** In version 1, an order trades until a step of its mass cancel removes it, and the oldest gets every step. */
+    public boolean hasImmediateMassCancels() {
+        return version >= 2;
+    }
+
+    /** In version 1, the notional limit ignores the prices of the resting orders. */
+    public boolean hasBookNotional() {
+        return version >= 2;
+    }
+
+    /** Before version 3, a session without rules trades as a member of its own, without limits. */
+    public boolean requiresSessionRules() {
+        return version >= 3;
+    }
+
+    /** Before version 3, a recovery moves only the numbers of listed symbols and of sessions that have rules. */
+    public boolean recoversLaterNumbers() {
+        return version >= 3;
+    }
+
+    /**
+     * Before version 3, a fill-or-kill order can read levels whatever the debts, the partition's debt has no bound, and
+     * a replace is checked against the book with its total quantity.
+     */
+    public boolean checksWholeSweep() {
+        return version >= 3;
+    }
+
+    /** Before version 4, a recovery moves exchange order IDs and match IDs to the range of its number. */
+    public boolean hasClockIdRanges() {
+        return version >= 4;
+    }
+
+    /** Returns whether a mass cancel can cover all sessions of its member. */
+    public boolean hasMemberCancels() {
+        return version >= 4;
+    }
+
+    /** Before version 3, each mass cancel runs a step at once, and can count orders that an earlier one covers. */
+    public boolean hasOrderedMassCancels() {
+        return version >= 3;
+    }
+
+    /** Before version 4, a cancel or replace that names an order by its latest ID gets {@code NOT_OPEN}. */
+    public boolean findsLatestOrderIds() {
+        return version >= 4;
+    }
+
+    /** Before version 3, a partition keeps at most {@link MarketRules#LOGIN_HISTORY_SIZE} marks of a session. */
+    public boolean hasFullLoginHistory() {
+        return version >= 3;
+    }
+
+    /** Before version 4, on open and on close are undefined times in force. */
+    public boolean hasAuctionOrders() {
+        return version >= 4;
+    }
+}

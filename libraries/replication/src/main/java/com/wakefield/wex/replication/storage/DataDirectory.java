@@ -1,0 +1,199 @@
+package com.wakefield.wex.replication.storage;
+
+import com.wakefield.wex.config.cluster.ClusterDay;
+import com.wakefield.wex.protocol.Recoveries;
+import com.wakefield.wex.protocol.codec.LogKind;
+import com.wakefield.wex.replication.log.JournalCopier;
+import com.wakefield.wex.replication.log.JournalIndex;
+import com.wakefield.wex.replication.log.JournalReader;
+import com.wakefield.wex.replication.log.LogVerifier;
+import com.wakefield.wex.replication.metadata.DataIdentity;
+import com.wakefield.wex.replication.metadata.ForeignDataException;
+import com.wakefield.wex.replication.metadata.IdentityFile;
+import com.wakefield.wex.replication.metadata.ValueFile;
+import com.wakefield.wex.replication.segment.LogSizes;
+import com.wakefield.wex.replication.segment.SegmentFiles;
+import com.wakefield.wex.replication.segment.SegmentIdentities;
+import com.wakefield.wex.transport.disk.Disk;
+import com.wakefield.wex.transport.disk.DiskTree;
+import java.util.Optional;
+import org.agrona.DirectBuffer;
+
+/**
+ * Decides whose data a node's directory holds, before the node uses any of it. docs/storage.md has the rules. Every
+ * method can be repeated after a crash or power loss at any step.
+ *
+ * @param dataRoot the parent of the directories to which other data is moved
+ */
+public record DataDirectory(DiskTree directory, DiskTree dataRoot, String nodeName, LogSizes sizes) {
+    public static final String RECOVERY_FILE_NAME = "recovery-number";
+
+    public static final String LOCK_FILE_NAME = "node.lock";
+
+    /** The subdirectory that keeps earlier data if {@code dataRoot} cannot. */
+    public static final String FALLBACK_ROOT_NAME = "past-days";
+
+    private static final String UNIDENTIFIED_GROUP_NAME = "unidentified";
+    private static final String FOREIGN_GROUP_NAME = "foreign";
+
+    /**
+     * Returns the identity of a replica's data: from its file, else from a segment or snapshot, else from the journal's
+     * inputs. Those name no cluster, so data of the first release is attributed to {@code clusterId}.
+     */
+    public static Optional<DataIdentity> findIdentity(
+            Disk disk, LogSizes sizes, long clusterId, JournalOrigin.Reader originReader) {
+        return IdentityFile.read(disk)
+                .or(() -> new SegmentIdentities(disk, sizes)
+                        .readLocalIdentities().values().stream().findFirst())
+                .or(() -> SnapshotStore.readHeaders(disk)
+                        .flatMap(header -> header.identity().stream())
+                        .findFirst())
+                .or(() -> disk.exists(IdentityFile.NAME) || !LogVerifier.hasJournal(disk, sizes)
+                        ? Optional.empty()
+                        : originReader
+                                .findOrigin(disk, sizes)
+                                .map(origin -> new DataIdentity(
+                                        ClusterDay.fromDate(clusterId, origin.tradingDay()), origin.replicaSetName())));
+    }
+
+    /**
+     * Moves an earlier day's data aside.
+     *
+     * @throws ForeignDataException for any other data that is not that of {@code expected}
+     */
+    public void prepareForReplica(DataIdentity expected, JournalOrigin.Reader originReader) {
+        DataRollover rollover = createRollover();
+        rollover.finishMove();
+        DataIdentity stored = findIdentity(directory, sizes, expected.day().clusterId(), originReader)
+                .orElse(null);
+        if (stored == null) {
+            if (LogVerifier.hasJournal(directory, sizes)) {
+                requireNoDamagedVersion1Journal();
+                rollover.moveFiles(UNIDENTIFIED_GROUP_NAME);
+            }
+        } else if (stored.day().precedes(expected.day())) {
+            rollover.moveFiles(Integer.toString(stored.day().tradingDay()));
+        } else {
+            stored.requireEqualTo(expected, "the data in " + directory);
+        }
+    }
+
+    /** Moves aside any data that is not that of {@code expected}, for a node that can recompute all of its own. */
+    public void prepareForDerivedData(DataIdentity expected) {
+        moveEarlierDay(expected.day());
+        IdentityFile.read(directory)
+                .filter(stored -> !stored.equals(expected))
+                .ifPresent(stored -> createRollover().moveFiles(FOREIGN_GROUP_NAME));
+        IdentityFile.writeReleaseGuard(directory);
+        IdentityFile.write(directory, expected);
+    }
+
+    /**
+     * Replaces the data with that of {@code replacementName}, and keeps it as {@code keptName}. Both are in the data
+     * root.
+     *
+     * @param keepsArchiveLink requires that the archive is a symbolic link; the new data then uses a subdirectory of it
+     */
+    public void replaceData(String replacementName, String keptName, boolean keepsArchiveLink) {
+        new DataRollover(directory, dataRoot, keptName).replaceFiles(replacementName, keepsArchiveLink);
+    }
+
+    /** Keeps the replica from starting, and so from changing its data, until {@link #replaceData} has finished. */
+    public void beginReplacement() {
+        if (!directory.exists(HaltMarker.FILE_NAME)) {
+            HaltMarker.write(directory, DataRollover.INTERRUPTION_CAUSE);
+        }
+    }
+
+    /** Finishes a {@link #replaceData} that was interrupted after it had removed the replacement. */
+    public void finishReplacement(String keptName) {
+        new DataRollover(directory, dataRoot, keptName).finishReplacement();
+    }
+
+    /** Makes a replica on {@code disk} keep its set from resuming without the recovery {@code recoveryNumber}. */
+    public static void requireRecovery(Disk disk, int recoveryNumber) {
+        try (ValueFile file = new ValueFile(disk, RECOVERY_FILE_NAME)) {
+            file.write(recoveryNumber);
+            file.sync();
+        }
+    }
+
+    /**
+     * Makes the journal on {@code disk} the source of recovery {@code recoveryNumber}: appends an entry with
+     * {@code inputs} in that recovery's first epoch. The next cold election starts a history there. This reads only the
+     * entries after the newest snapshot.
+     */
+    public static void startOperatorHistory(
+            Disk disk, LogSizes sizes, int recoveryNumber, long wallClockNs, DirectBuffer inputs) {
+        JournalIndex index = readJournalIndex(disk, sizes);
+        if (recoveryNumber <= Recoveries.getRecoveryNumber(index.getLastEpoch())) {
+            throw new IllegalArgumentException("recoveryNumber " + recoveryNumber + " is not above that of epoch "
+                    + index.getLastEpoch() + " in " + disk);
+        }
+        requireRecovery(disk, recoveryNumber);
+        try (JournalCopier copier = new JournalCopier(disk, sizes, index)) {
+            copier.appendEntry(Recoveries.moveCounter(index.getLastEpoch(), recoveryNumber), wallClockNs, inputs);
+        }
+    }
+
+    /** Returns the index of the intact journal on {@code disk}, from its newest snapshot and the entries after that. */
+    public static JournalIndex readJournalIndex(Disk disk, LogSizes sizes) {
+        JournalIndex index = SnapshotStore.readHeaders(disk)
+                .map(SnapshotStore.Header::journalIndex)
+                .findFirst()
+                .orElseGet(JournalIndex::new);
+        try (JournalReader reader = new JournalReader(new SegmentFiles(disk, LogKind.JOURNAL, sizes), index)) {
+            while (reader.readEntry() != null) {
+                // The reader extends index.
+            }
+        }
+        return index;
+    }
+
+    /** Moves the data aside if its identity file names a day before {@code day}. */
+    public void moveEarlierDay(ClusterDay day) {
+        DataRollover rollover = createRollover();
+        rollover.finishMove();
+        IdentityFile.read(directory)
+                .filter(stored -> stored.day().precedes(day))
+                .ifPresent(stored ->
+                        rollover.moveFiles(Integer.toString(stored.day().tradingDay())));
+    }
+
+    /**
+     * Writes {@code identity} to a replica's directory and to its segments where it is missing, which migrates data of
+     * the first release.
+     *
+     * @throws ForeignDataException if one of them has another identity
+     */
+    public static void assignIdentity(Disk disk, DataIdentity identity, LogSizes sizes) {
+        SegmentIdentities segments = new SegmentIdentities(disk, sizes);
+        IdentityFile.read(disk).ifPresent(stored -> stored.requireEqualTo(identity, "the data in " + disk));
+        segments.requireIdentity(identity);
+        IdentityFile.writeReleaseGuard(disk);
+        if (disk.exists(IdentityFile.NAME)) {
+            segments.repairHeaders(identity);
+        } else {
+            segments.insertHeaders(identity);
+        }
+        IdentityFile.write(disk, identity);
+    }
+
+    private DataRollover createRollover() {
+        return new DataRollover(directory, dataRoot, nodeName);
+    }
+
+    /**
+     * Moving such data aside on all three replicas would begin the day again, since the first release has no start
+     * record.
+     */
+    private void requireNoDamagedVersion1Journal() {
+        if (!directory.exists(IdentityFile.NAME)
+                && LogVerifier.verifyJournal(directory, sizes, Long.MAX_VALUE, entry -> {})
+                        .isDamaged()) {
+            throw new ForeignDataException(
+                    "the first entries of the journal in " + directory
+                            + " are damaged, so its trading day is unknown; if both other replicas are intact, move that data away");
+        }
+    }
+}

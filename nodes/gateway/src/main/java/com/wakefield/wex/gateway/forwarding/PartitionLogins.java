@@ -1,0 +1,81 @@
+package com.wakefield.wex.gateway.forwarding;
+
+import com.wakefield.wex.gateway.routing.PrimaryLocator;
+import com.wakefield.wex.gateway.routing.ReplicaLink;
+import com.wakefield.wex.protocol.Booleans;
+import com.wakefield.wex.protocol.codec.LoginPresenceEncoder;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.agrona.DirectBuffer;
+
+/** What a gateway tells one partition's primary about its logins. Nothing of a login outlives its connection. */
+public final class PartitionLogins {
+    /** Receives the primary's refusal of a login that must not displace another. */
+    public interface SessionInUseListener {
+        void onSessionInUse(boolean isCertain);
+    }
+
+    private final PrimaryLocator locator;
+    private final InputForwarder forwarder;
+    private final Map<LoginId, SessionInUseListener> connectedLogins = new LinkedHashMap<>();
+    private final Map<LoginId, DirectBuffer> unsentInputs = new LinkedHashMap<>();
+
+    PartitionLogins(PrimaryLocator locator, InputForwarder forwarder) {
+        this.locator = locator;
+        this.forwarder = forwarder;
+    }
+
+    /** Tells this and every later primary that a trading login is connected, until {@link #closeLogin}. */
+    public void addConnectedLogin(LoginId login, SessionInUseListener listener) {
+        connectedLogins.put(login, listener);
+        sendPresence(login, true);
+    }
+
+    /** Forwards {@code input} as soon as a primary responds. */
+    public void submitInput(LoginId login, DirectBuffer input) {
+        unsentInputs.put(login, input);
+        forwardInputs();
+    }
+
+    /** Withdraws an unconfirmed login as far as possible, because it could fence a successor with a lower number. */
+    public void closeLogin(LoginId login, boolean isConfirmed) {
+        if (connectedLogins.remove(login) != null) {
+            sendPresence(login, false);
+        }
+        if (unsentInputs.remove(login) == null && !isConfirmed) {
+            forwarder.disableForwardedLogin(login.token());
+        }
+    }
+
+    void onSessionInUse(long loginToken, boolean isCertain) {
+        connectedLogins.entrySet().stream()
+                .filter(entry -> entry.getKey().token() == loginToken)
+                .findAny()
+                .ifPresent(entry -> entry.getValue().onSessionInUse(isCertain));
+    }
+
+    void onPrimaryLinkOpen() {
+        connectedLogins.keySet().forEach(login -> sendPresence(login, true));
+    }
+
+    /** A login does not wait for credit: until it is sequenced, older connections trade and its grace period runs. */
+    void forwardInputs() {
+        if (locator.hasResponsivePrimary()) {
+            unsentInputs.forEach((login, input) -> forwarder.forwardLogin(login.session(), input));
+            unsentInputs.clear();
+        }
+    }
+
+    private void sendPresence(LoginId login, boolean connected) {
+        ReplicaLink primary = locator.getPrimary();
+        if (primary != null) {
+            primary.getConnection()
+                    .append(new LoginPresenceEncoder())
+                    .loginToken(login.token())
+                    .session(login.session())
+                    .loginNumber(login.number())
+                    .clientId(login.clientId())
+                    .connected(Booleans.encode(connected));
+        }
+    }
+}

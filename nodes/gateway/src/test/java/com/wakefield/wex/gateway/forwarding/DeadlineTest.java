@@ -1,0 +1,231 @@
+package com.wakefield.wex.gateway.forwarding;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.gateway.PlainMember;
+import com.wakefield.wex.gateway.TestExchange;
+import com.wakefield.wex.gateway.TimedMember;
+import com.wakefield.wex.gateway.TimedMember.Answer;
+import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.testsupport.RecordedMetrics;
+import com.wakefield.wex.testsupport.SimulatedLink;
+import com.wakefield.wex.testsupport.SimulatedProcess;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * With the default allowance, a pause is no queue, and no order is sequenced over 30 ms after it should have arrived.
+ */
+class DeadlineTest {
+    /** With the longest one-way delay of the member's link. */
+    private static final long MAX_DELAY_NS = MILLISECONDS.toNanos(30) + 200_000;
+
+    private enum Hop {
+        GATEWAY,
+        FORWARDER,
+        PRIMARY
+    }
+
+    @AutoClose
+    private final TestExchange exchange = new TestExchange();
+
+    private final TimedMember member = new TimedMember(exchange, 1);
+
+    @ParameterizedTest
+    @EnumSource
+    void shouldRefuseNothingWhileAMachineIsStoppedHalfOfTheTime(Hop hop) {
+        SimulatedProcess process = routeThrough(hop);
+
+        for (int count = 0; count < 20; count++) {
+            process.pause();
+            member.sendOrdersForMs(15);
+            process.resume();
+            member.sendOrdersForMs(15);
+        }
+
+        assertThat(member.takeAnswers())
+                .hasSize(600)
+                .allMatch(answer -> answer.isAccepted() && answer.queuedUs() < 2_500);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void shouldRefuseExactlyTheOrdersThatAPauseHasKeptPastTheirDeadline(Hop hop) {
+        SimulatedProcess process = routeThrough(hop);
+
+        process.pause();
+        member.sendOrdersForMs(18);
+        exchange.runForMs(20);
+        process.resume();
+
+        // The orders are from 38 to 21 ms old.
+        List<Answer> answers = member.takeAnswers();
+        assertThat(answers)
+                .filteredOn(Answer::isAccepted)
+                .hasSizeBetween(9, 10)
+                .allMatch(answer -> answer.sequencingDelayNs() <= MAX_DELAY_NS);
+        assertThat(answers)
+                .hasSize(18)
+                .filteredOn(answer -> !answer.isAccepted())
+                .allMatch(answer -> answer.type() == ReportType.BUSY);
+        assertThat(exchange.getConfig().nodes().stream()
+                        .filter(node -> exchange.getNode(node) != null)
+                        .mapToDouble(node -> RecordedMetrics.collectFrom(exchange.getNode(node))
+                                .get("missed_deadlines"))
+                        .sum())
+                .isEqualTo(
+                        answers.stream().filter(answer -> !answer.isAccepted()).count());
+    }
+
+    @Test
+    void shouldForwardToASilentPrimaryUntilTheOldestInputIsPastItsDeadline() {
+        member.sendOrdersForMs(100);
+        member.takeAnswers();
+        SimulatedProcess primary = routeThrough(Hop.PRIMARY);
+
+        primary.pause();
+        member.sendOrdersForMs(28);
+        primary.resume();
+
+        assertThat(member.takeAnswers()).hasSize(28).allMatch(Answer::isAccepted);
+    }
+
+    @Test
+    void shouldCountADelayBeforeTheGatewayFromTheLibrarysSendTime() {
+        SimulatedLink link = getMemberLink();
+
+        link.setFixedDelayNs(MILLISECONDS.toNanos(31));
+        member.sendOrder();
+
+        assertThat(member.takeAnswers()).extracting(Answer::type).containsExactly(ReportType.BUSY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {40, 700})
+    void shouldNotRefuseTheOrdersOfADistantMember(int oneWayDelayMs) {
+        getMemberLink().setFixedDelayNs(MILLISECONDS.toNanos(oneWayDelayMs));
+        exchange.runForMs(3_000 + oneWayDelayMs);
+
+        member.sendOrdersForMs(100);
+
+        assertThat(member.takeAnswers()).allMatch(Answer::isAccepted);
+    }
+
+    @Test
+    void shouldIgnoreTheMembersWallClock() {
+        exchange.getSimulation().getHost("member").adjustWallClock(-MILLISECONDS.toNanos(60_000));
+
+        member.sendOrdersForMs(1_000);
+
+        assertThat(member.takeAnswers()).allMatch(Answer::isAccepted);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 4, ACCEPTED", "0, 6, BUSY", "10, 14, ACCEPTED", "10, 16, BUSY", "100, 31, BUSY"})
+    void shouldLetASessionAskOnlyForLess(int allowanceMs, int pauseMs, ReportType expectedType) {
+        member.getSession().setTransitAllowanceMs(allowanceMs);
+        SimulatedProcess primary = routeThrough(Hop.PRIMARY);
+
+        primary.pause();
+        member.sendOrder();
+        exchange.runForMs(pauseMs);
+        primary.resume();
+
+        assertThat(member.takeAnswers()).extracting(Answer::type).containsExactly(expectedType);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"29, ACCEPTED", "31, BUSY"})
+    void shouldCountTheDeadlineOfAPlainMemberFromItsEarliestArrival(int pauseMs, ReportType expectedType) {
+        PlainMember plainMember = new PlainMember(exchange, 2);
+        plainMember.enterOrder(TestExchange.ACME);
+        SimulatedProcess gateway = routeThrough(Hop.GATEWAY);
+
+        gateway.pause();
+        exchange.runForMs(pauseMs - 1);
+        long orderId = plainMember.sendOrder(TestExchange.ACME);
+        exchange.runForMs(1);
+        gateway.resume();
+
+        assertThat(plainMember.waitForAnswer(orderId).reportType()).isEqualTo(expectedType);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20, ACCEPTED", "31, BUSY"})
+    void shouldNotBackdateAnOrderOverAPauseBetweenItsReadAndItsEntry(int pauseMs, ReportType expectedType) {
+        SimulatedProcess primary = routeThrough(Hop.PRIMARY);
+        primary.pause();
+        member.sendOrder();
+        exchange.runForMs(1);
+
+        // Tasks run between an iteration's reads and its entry.
+        primary.execute(() -> primary.chargeCpuTime(MILLISECONDS.toNanos(pauseMs)));
+        primary.resume();
+
+        Answer answer = member.takeAnswers().get(0);
+        assertThat(answer.type()).isEqualTo(expectedType);
+        assertThat(answer.sequencingDelayNs()).isGreaterThan(MILLISECONDS.toNanos(pauseMs));
+    }
+
+    @Test
+    void shouldRefuseAnOrderOnAnIdlePartitionWhoseBackupsAreSilent() {
+        // Recent pauses lengthen the timeout after which a primary considers a backup dead.
+        exchange.pauseNodes(exchange.getBackups(0));
+        exchange.runForMs(150);
+        exchange.resumePartition(0);
+        exchange.runForMs(50);
+
+        exchange.pauseNodes(exchange.getBackups(0));
+        exchange.runForMs(45);
+        member.sendOrder();
+        exchange.runForMs(1_000);
+        exchange.resumePartition(0);
+
+        Answer answer = member.takeAnswers().get(0);
+        assertThat(answer.type()).isEqualTo(ReportType.BUSY);
+        assertThat(answer.answerDelayNs()).isLessThan(MILLISECONDS.toNanos(7));
+    }
+
+    @Test
+    void shouldLetOnlyTheFirstOrdersOfAStallOfBothBackupsWaitItOut() {
+        member.sendOrdersForMs(100);
+        member.takeAnswers();
+
+        exchange.pauseNodes(exchange.getBackups(0));
+        member.sendOrdersForMs(100);
+        exchange.runForMs(900);
+        exchange.resumePartition(0);
+
+        assertThat(member.takeAnswers())
+                .filteredOn(Answer::isAccepted)
+                .hasSizeBetween(1, 8)
+                .allMatch(answer -> answer.sequencingDelayNs() < MILLISECONDS.toNanos(1))
+                .allMatch(answer -> answer.answerDelayNs() > MILLISECONDS.toNanos(990));
+    }
+
+    private SimulatedLink getMemberLink() {
+        return exchange.getSimulation()
+                .getNetwork()
+                .getLink("member", exchange.getGateway(0).host());
+    }
+
+    /** Returns the process of {@code hop}, after making it part of the member's path. */
+    private SimulatedProcess routeThrough(Hop hop) {
+        NodeConfig gateway = exchange.getGateway(0);
+        NodeConfig primary = exchange.getPrimary(0);
+        List<NodeConfig> backups = exchange.getBackups(0);
+        if (hop == Hop.FORWARDER) {
+            exchange.cutLinks(gateway, List.of(primary, backups.get(1)));
+            exchange.runForMs(2_000);
+            return exchange.getProcess(backups.get(0));
+        }
+        return exchange.getProcess(hop == Hop.GATEWAY ? gateway : primary);
+    }
+}

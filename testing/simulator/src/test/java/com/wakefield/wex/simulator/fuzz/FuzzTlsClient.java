@@ -1,0 +1,51 @@
+package com.wakefield.wex.simulator.fuzz;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.wakefield.wex.testsupport.RawSocket;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslHandler;
+
+/** TLS over a simulated socket. The handshake advances with each call. */
+final class FuzzTlsClient {
+    private final RawSocket socket;
+    private final EmbeddedChannel channel;
+    private final StringBuilder text = new StringBuilder();
+    private int decryptedLength;
+
+    FuzzTlsClient(RawSocket socket, String protocol) {
+        this.socket = socket;
+        SslHandler handler = new SslHandler(FuzzTls.createClientEngine(protocol));
+        handler.setHandshakeTimeoutMillis(0);
+        channel = new EmbeddedChannel(handler);
+    }
+
+    void send(byte[] bytes) {
+        channel.writeOutbound(Unpooled.wrappedBuffer(bytes));
+        exchangeBytes();
+    }
+
+    boolean hasReceived(String expected) {
+        exchangeBytes();
+        return text.indexOf(expected) >= 0;
+    }
+
+    private void exchangeBytes() {
+        String records = socket.getCloseText().substring(decryptedLength);
+        decryptedLength += records.length();
+        if (!records.isEmpty()) {
+            channel.writeInbound(Unpooled.wrappedBuffer(records.getBytes(ISO_8859_1)));
+        }
+        for (ByteBuf bytes = channel.readInbound(); bytes != null; bytes = channel.readInbound()) {
+            text.append(bytes.toString(ISO_8859_1));
+            bytes.release();
+        }
+        for (ByteBuf bytes = channel.readOutbound(); bytes != null; bytes = channel.readOutbound()) {
+            socket.send(ByteBufUtil.getBytes(bytes));
+            bytes.release();
+        }
+    }
+}

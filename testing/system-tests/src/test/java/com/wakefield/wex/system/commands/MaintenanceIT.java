@@ -1,0 +1,87 @@
+package com.wakefield.wex.system.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.wakefield.wex.system.SystemTestBase;
+import com.wakefield.wex.system.WexProcess;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class MaintenanceIT extends SystemTestBase {
+    private static final int CLUSTER_SIZE = 8;
+
+    @BeforeEach
+    void startCluster() {
+        createCluster("--gateways 2 --publishers 1 --relays 2 --sessions 8");
+    }
+
+    @Test
+    void shouldLoseNothingThroughAHandoverADrainAndARollingRestartUnderLoad() {
+        List<Long> pids = findPids();
+        String primary = waitForPrimary().get("name").asText();
+        WexProcess load = startLoad();
+
+        runWex("admin handover --dir D --partition 0");
+        String newPrimary = waitForPrimary().get("name").asText();
+        assertThat(newPrimary).isNotEqualTo(primary);
+        runWex("admin drain --dir D gateway-0 relay-1-0");
+        startWex("admin drain --dir D gateway-1").expectFailure("no other node is ready to take over");
+        runWex("admin restart --dir D gateway-0 relay-1-0 " + newPrimary);
+
+        assertCleanHistory(load);
+        assertThat(waitForNodes(CLUSTER_SIZE, hasField("ready", true)))
+                .filteredOn(node -> !pids.contains(node.get("pid").asLong()))
+                .hasSize(3);
+    }
+
+    @Test
+    void shouldTradeThroughAddedNodesAndThroughReplicasAtNewAddresses() {
+        WexProcess load = startLoad();
+        startWex("admin replace --dir D replica-0-0 --new-host 127.0.0.2").expectFailure("stop replica-0-0 first");
+
+        for (int index = 0; index < 3; index++) {
+            destroyNode(findNodes(hasField("name", "replica-0-" + index)).get(0));
+            runWex("admin replace --dir D replica-0-" + index + " --new-host 127.0.0." + (2 + index));
+        }
+        assertCleanHistory(load);
+        List<JsonNode> oldNodes = findNodes(hasField("kind", "gateway").or(hasField("kind", "relay")));
+        runWex("admin add-node --dir D gateway-2 --kind gateway --host 127.0.0.5" + allocatePorts());
+        runWex("admin add-node --dir D relay-1-2 --kind relay --host 127.0.0.5" + allocatePorts());
+        killNodes(oldNodes);
+
+        assertThat(runWex("order enter --dir D --session 8 buy 100 ACME 0.01")).startsWith("accepted");
+        assertThat(runWex("book ACME --dir D")).contains("last trade");
+    }
+
+    @Test
+    void shouldRestartEveryNodeUnderASupervisorButNoReplicaWhosePeerIsDown() {
+        runWex("cluster stop --dir D");
+        WexProcess supervisor = startWex("node --dir D --host 127.0.0.1");
+        supervisor.waitWhileRunning(() -> findNodes(hasField("ready", true)).size() == CLUSTER_SIZE);
+        List<Long> pids = findPids();
+
+        runWex("admin restart --dir D --parallel");
+
+        assertThat(findPids())
+                .doesNotContainAnyElementsOf(pids)
+                .hasSameElementsAs(supervisor
+                        .getHandle()
+                        .children()
+                        .map(ProcessHandle::pid)
+                        .toList());
+        killNodes(findNodes(hasField("name", "replica-0-0")));
+        startWex("admin restart --dir D --timeout 1 replica-0-1")
+                .expectFailure("replica-0-0", "a restart of replica-0-1 would stop trading");
+    }
+
+    private WexProcess startLoad() {
+        return startLoad("O", "--dir D --profile steady --rate 2000 --seconds 15 --subscribers 10");
+    }
+
+    private void assertCleanHistory(WexProcess load) {
+        load.expectSuccess();
+        assertThat(runWex("check O --dir D")).contains("against 3 journals", "Result: clean");
+    }
+}

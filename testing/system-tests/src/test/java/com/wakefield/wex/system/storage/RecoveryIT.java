@@ -1,0 +1,83 @@
+package com.wakefield.wex.system.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.wakefield.wex.config.text.TextFiles;
+import com.wakefield.wex.system.SystemTestBase;
+import com.wakefield.wex.system.WexProcess;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RecoveryIT extends SystemTestBase {
+    @BeforeEach
+    void startCluster() {
+        createCluster("--gateways 2 --sessions 20");
+    }
+
+    @Test
+    void shouldLoseNothingWhenAPrimaryAndAGatewayAreKilledUnderLoad() {
+        WexProcess load = startLoad("O", "--dir D --profile steady --rate 4000 --seconds 12");
+
+        killNodes(List.of(findNodes(hasField("name", "gateway-0")).get(0), waitForPrimary()));
+        List<Long> remainingPids = findPids();
+        runWex("cluster start --dir D");
+        load.expectSuccess();
+
+        assertThat(remainingPids).hasSize(3);
+        assertThat(findPids()).hasSize(5).containsAll(remainingPids);
+        JsonNode summary = parseJson(TextFiles.read(workingDirectory.resolve("O/summary.json")));
+        assertThat(summary.get("fills").asLong()).isPositive();
+        assertThat(summary.get("unanswered").asLong()).isZero();
+        assertThat(runWex("check O --dir D")).contains("against 3 journals", "Result: clean");
+    }
+
+    @Test
+    void shouldKeepOrdersThroughAStopAndThroughAKillOfAllReplicas() {
+        runWex("order enter --dir D buy 100 ACME 10.00");
+        runWex("cluster stop --dir D");
+        assertThat(findNodes(hasField("role", "down"))).hasSize(5);
+        runWex("cluster start --dir D");
+        runWex("order enter --dir D buy 200 ACME 9.00");
+
+        killNodes(findNodes(hasField("kind", "replica")));
+        runWex("cluster start --dir D");
+
+        assertThat(runWex("order enter --dir D --session 2 sell 300 ACME 9.00")).startsWith("accepted");
+        assertThat(runWex("order reports --dir D --session 2"))
+                .containsPattern("filled .* quantity=100 price=10.00 .*\nfilled .* quantity=200 price=9.00 ");
+    }
+
+    @Test
+    void shouldResumeAfterACleanRestartWhileAnotherReplicaIsDown() throws IOException {
+        long orderId = parseOrderId(runWex("order enter --dir D buy 100 ACME 10.00"));
+        killNodes(findNodes(hasField("name", "replica-0-2")));
+        JsonNode stopping = findNodes(hasField("name", "replica-0-0")).get(0);
+        ProcessHandle process = ProcessHandle.of(stopping.get("pid").asLong()).orElseThrow();
+
+        sendSignal("TERM", List.of(stopping));
+        WexProcess.waitUntil(
+                "the exit of replica-0-0", () -> process.info().command().isEmpty());
+        startWex("node --dir D --name replica-0-0");
+
+        waitForNodes(2, hasField("kind", "replica").and(hasField("ready", true)));
+        assertThat(runWex("order cancel --dir D " + orderId + " ACME")).startsWith("canceled");
+    }
+
+    @Test
+    void shouldKeepOrdersAndReportsWhenEveryDiskIsWipedInTurn() {
+        String acceptance = runWex("order enter --dir D buy 100 ACME 10.00");
+
+        for (JsonNode replica : findNodes(hasField("kind", "replica"))) {
+            destroyNode(replica);
+            runWex("cluster start --dir D");
+        }
+
+        long orderId = parseOrderId(acceptance);
+        assertThat(listEvents(runWex("order reports --dir D"))).containsExactly(acceptance.strip());
+        assertThat(runWex("order cancel --dir D " + orderId + " ACME"))
+                .startsWith("canceled session=1 order_id=" + orderId + " ");
+    }
+}
