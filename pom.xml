@@ -5,7 +5,7 @@
 
   <groupId>com.wakefield.wex</groupId>
   <artifactId>wex-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>The trading core of the Wakefield Equities Exchange.</description>
 

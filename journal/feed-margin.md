@@ -22,6 +22,9 @@ had a p99.9 of 446 to 498. The best would have taken over ten seconds to notice 
 
 Shorter books let a stalled reader's queue pass its test's limit of 100 updates, so the overdraft for lost pings is now a third of the window instead of a half.
 
+**The bit fields were withdrawn.** They had replaced book format 4 under the same number, and 0.4.0 was released with the earlier layout, so its subscribers would have rejected every update. Serving both layouts
+would cost a relay a second encoding of each book and a second cache, for 8% of a slow reader's catch-up. Commit d22df17e has the codec.
+
 ## An inner relay's loss
 
 Each of the six edge relays below it received twice the usual packets in that second, and sent a quarter fewer. It had written a `FeedStatus` to each of its 10,400 subscribers over TCP when it lost its parent, and another 100 ms later.

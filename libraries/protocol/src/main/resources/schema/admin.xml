@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- On a node's admin port; see docs/trading-day.md. Message types 200 to 209. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-  package="com.wakefield.wex.protocol.codec" id="20" version="4" byteOrder="littleEndian">
+  package="com.wakefield.wex.protocol.codec" id="20" version="5" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
 
   <types>

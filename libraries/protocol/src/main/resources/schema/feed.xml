@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- The conflated feed, from a publisher or relay; see docs/market-data.md. Message types 100 to 138. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-  package="com.wakefield.wex.protocol.codec" id="6" version="4" byteOrder="littleEndian">
+  package="com.wakefield.wex.protocol.codec" id="6" version="5" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
 
   <types>
@@ -22,9 +22,9 @@
       description="This many bytes of the payload are a bitmap of the partitions that the server lacks; 0 if unknown.
         The rest is a bitmap of the partitions that the client uses, if the move depends on them."/>
     <field name="lagMs" id="5" type="OptionalUint16" sinceVersion="4" description="As in BookConfirmation."/>
-    <field name="machineDelayUs" id="6" type="OptionalUint16" sinceVersion="4"
+    <field name="machineDelayUs" id="6" type="OptionalUint16" sinceVersion="5"
       description="The usual pause of the server's event loop. A child relay gets a status twice a second."/>
-    <field name="maxMachineDelayUs" id="7" type="OptionalUint16" sinceVersion="4" description="Its upper bound."/>
+    <field name="maxMachineDelayUs" id="7" type="OptionalUint16" sinceVersion="5" description="Its upper bound."/>
   </sbe:message>
 
   <sbe:message name="OpenFeed" id="101" description="The subscriber's first message.">

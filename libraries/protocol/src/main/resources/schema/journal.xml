@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Journal inputs. The payload of a journal entry is a sequence of these frames. Message types 30 to 49 and 140 to 169. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-  package="com.wakefield.wex.protocol.codec" id="3" version="4" byteOrder="littleEndian">
+  package="com.wakefield.wex.protocol.codec" id="3" version="5" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
 
   <types>

@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Between a member and a gateway; see docs/order-protocol.md. Message types 10 to 29 and 185 to 199. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-  package="com.wakefield.wex.protocol.codec" id="2" version="4" byteOrder="littleEndian">
+  package="com.wakefield.wex.protocol.codec" id="2" version="5" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
 
   <types>
@@ -196,7 +196,7 @@
     <field name="maxDelayNs" id="4" type="int64" description="5 ms plus transit_allowance_ms."/>
   </sbe:message>
 
-  <sbe:message name="WriteTime" id="29" sinceVersion="4" description="From a member that holds requests back to combine them.">
+  <sbe:message name="WriteTime" id="29" sinceVersion="5" description="From a member that holds requests back to combine them.">
     <field name="earliestArrivalNs" id="1" type="int64" description="Of the requests that follow, on the clock of TimeReply."/>
   </sbe:message>
 

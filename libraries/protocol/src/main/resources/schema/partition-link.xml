@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Between a replica and a gateway or publisher. Message types 50 to 69, 91, 139 and 170 to 184. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-  package="com.wakefield.wex.protocol.codec" id="4" version="4" byteOrder="littleEndian">
+  package="com.wakefield.wex.protocol.codec" id="4" version="5" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
 
   <!-- ReplicaStatus, OpenLink, SubscribeJournal and WatchSavedPosition have the HistoryIds of the applied or seen entry as their payload. -->

@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Between the replicas of one replica set, and from them to followers. Message types 70 to 99. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-  package="com.wakefield.wex.protocol.codec" id="5" version="4" byteOrder="littleEndian">
+  package="com.wakefield.wex.protocol.codec" id="5" version="5" byteOrder="littleEndian">
   <xi:include href="common-types.xml"/>
 
   <types>

@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 
 /** The constants of docs/matching.md. Changing one changes what a journal means, and needs a new {@link #VERSION}. */
 public final class MarketRules {
-    public static final int VERSION = 4;
+    public static final int VERSION = 5;
 
     /** The oldest version whose journals are still replayed. */
     public static final int MIN_VERSION = 1;

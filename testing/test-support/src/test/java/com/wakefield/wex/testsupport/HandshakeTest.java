@@ -106,7 +106,7 @@ class HandshakeTest {
         DirectBuffer responseFrame = Frame.allocate(response);
         response.protocolVersion(99);
 
-        assertThat(repeatUntilClosed(responseFrame)).contains("protocol version is 99, expected 1 to 4");
+        assertThat(repeatUntilClosed(responseFrame)).contains("protocol version is 99, expected 1 to 5");
     }
 
     @Test
@@ -118,7 +118,7 @@ class HandshakeTest {
         simulation.runUntil(client::hasClosed, TIMEOUT);
 
         assertThat(client.closeReasons).containsExactly(DisconnectReason.UNSUPPORTED_VERSION);
-        assertThat(client.closeMessage).isEqualTo("user needs protocol version 4, but the server has version 1");
+        assertThat(client.closeMessage).isEqualTo("user needs protocol version 5, but the server has version 1");
     }
 
     @Test
@@ -132,7 +132,7 @@ class HandshakeTest {
         simulation.runUntil(rawPeer::isClosed, TIMEOUT);
 
         assertThat(server.openCount).isZero();
-        assertThat(rawPeer.getCloseText()).contains("user has protocol version 1, but this port needs version 4");
+        assertThat(rawPeer.getCloseText()).contains("user has protocol version 1, but this port needs version 5");
     }
 
     @Test

@@ -141,7 +141,7 @@ public final class BookCodec {
         return (1L << levelCount) - 1;
     }
 
-    private static long computeChecksum(Book book) {
+    static long computeChecksum(Book book) {
         long hash = mixValue(1, book.getSequence());
         hash = mixValue(hash, book.getTimestampNs());
         hash = mixValue(hash, book.getStatusWord());
@@ -171,7 +171,7 @@ public final class BookCodec {
         return hash;
     }
 
-    static long mixValue(long hash, long value) {
+    private static long mixValue(long hash, long value) {
         return (hash + value) * CHECKSUM_MULTIPLIER;
     }
 }

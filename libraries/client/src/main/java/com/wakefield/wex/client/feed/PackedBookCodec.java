@@ -3,7 +3,6 @@ package com.wakefield.wex.client.feed;
 import static com.wakefield.wex.client.feed.BookCodec.ASK_DIRECTION;
 import static com.wakefield.wex.client.feed.BookCodec.BID_DIRECTION;
 
-import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
 
 /**
@@ -15,19 +14,18 @@ public final class PackedBookCodec {
     public static final byte FORMAT_VERSION = 4;
 
     /** A cent in price units, and a round lot in shares. */
-    static final int SCALE = 100;
+    private static final int SCALE = 100;
 
-    /** A best level's first integer has its order count, above this many bits for its distance in cents, or 0. */
+    /** A level's first integer has its order count, above this many bits for its distance in cents, or 0. */
     private static final int DISTANCE_BITS = 2;
 
     private static final int MAX_INLINE_DISTANCE = (1 << DISTANCE_BITS) - 1;
     private static final int LEVEL_COUNT_RADIX = Book.MAX_DEPTH + 1;
 
-    private static final int CHECKSUM_BITS = 24;
+    /** Leaves 21 bits, which are three bytes. */
+    private static final int CHECKSUM_SHIFT = 11;
 
     private final VarintCursor cursor = new VarintCursor(BookCodec.MAX_LENGTH);
-    private final DeepLevelCodec deepLevels = new DeepLevelCodec(cursor);
-    private final CRC32C crc = new CRC32C();
     private final Book decoded = new Book(0);
 
     /** Returns bytes that are valid until the next call. They have the stale mark, but not the timestamp. */
@@ -43,10 +41,9 @@ public final class PackedBookCodec {
         BookSide bids = book.getBids();
         cursor.writeSmall(
                 bids.getLevelCount() + LEVEL_COUNT_RADIX * (long) book.getAsks().getLevelCount());
-        encodeBestLevel(bids, book.getLastTradePrice(), BID_DIRECTION);
-        encodeBestLevel(book.getAsks(), getAskBasePrice(book), ASK_DIRECTION);
-        deepLevels.encodeLevels(book);
-        cursor.writeBits(computeChecksum(book.getTimestampNs()), CHECKSUM_BITS);
+        encodeSide(bids, book.getLastTradePrice(), BID_DIRECTION);
+        encodeSide(book.getAsks(), getAskBasePrice(book), ASK_DIRECTION);
+        cursor.write(computeChecksum(book));
         return cursor.getWrittenBytes();
     }
 
@@ -68,11 +65,10 @@ public final class PackedBookCodec {
         if (levelCounts < 0 || Math.max(bidCount, askCount) > book.getBids().getCapacity()) {
             return false;
         }
-        decodeBestLevel(decoded.getBids(), bidCount, decoded.getLastTradePrice(), BID_DIRECTION);
-        decodeBestLevel(decoded.getAsks(), askCount, getAskBasePrice(decoded), ASK_DIRECTION);
-        deepLevels.decodeLevels(decoded, (int) bidCount, (int) askCount);
+        decodeSide(decoded.getBids(), bidCount, decoded.getLastTradePrice(), BID_DIRECTION);
+        decodeSide(decoded.getAsks(), askCount, getAskBasePrice(decoded), ASK_DIRECTION);
         boolean valid = decoded.getSequence() >= book.getSequence()
-                && computeChecksum(timestampNs) == cursor.readBits(CHECKSUM_BITS)
+                && cursor.read() == computeChecksum(decoded)
                 && !cursor.isMalformed();
         if (valid) {
             book.copyFrom(decoded);
@@ -84,38 +80,37 @@ public final class PackedBookCodec {
         return book.getBids().getLevelCount() > 0 ? book.getBids().getPrice(0) : book.getLastTradePrice();
     }
 
-    /** Covers the bytes before the cursor. */
-    private long computeChecksum(long timestampNs) {
-        crc.reset();
-        crc.update(cursor.getBuffer().byteArray(), 0, cursor.getOffset());
-        return BookCodec.mixValue(crc.getValue(), timestampNs) >>> (Long.SIZE - CHECKSUM_BITS);
+    private static long computeChecksum(Book book) {
+        return (BookCodec.computeChecksum(book) >>> CHECKSUM_SHIFT) ^ (book.isStale() ? 1 : 0);
     }
 
-    private void encodeBestLevel(BookSide side, int basePrice, int direction) {
-        if (side.getLevelCount() == 0) {
-            return;
+    private void encodeSide(BookSide side, int basePrice, int direction) {
+        int previousPrice = basePrice;
+        for (int level = 0; level < side.getLevelCount(); level++) {
+            int distance = direction * (side.getPrice(level) - previousPrice);
+            boolean isInline = distance > 0 && distance <= MAX_INLINE_DISTANCE * SCALE && distance % SCALE == 0;
+            cursor.writeSmall(((long) side.getOrderCount(level) << DISTANCE_BITS) | (isInline ? distance / SCALE : 0));
+            if (!isInline) {
+                cursor.write((toScaled(Math.abs(distance)) << 1) | (distance < 0 ? 1 : 0));
+            }
+            writeScaled(side.getQuantity(level));
+            previousPrice = side.getPrice(level);
         }
-        int distance = direction * (side.getPrice(0) - basePrice);
-        boolean isInline = distance > 0 && distance <= MAX_INLINE_DISTANCE * SCALE && distance % SCALE == 0;
-        cursor.writeSmall(((long) side.getOrderCount(0) << DISTANCE_BITS) | (isInline ? distance / SCALE : 0));
-        if (!isInline) {
-            cursor.write((toScaled(Math.abs(distance)) << 1) | (distance < 0 ? 1 : 0));
-        }
-        writeScaled(side.getQuantity(0));
     }
 
-    private void decodeBestLevel(BookSide side, long levelCount, int basePrice, int direction) {
+    private void decodeSide(BookSide side, long levelCount, int basePrice, int direction) {
         side.clear();
-        if (levelCount == 0) {
-            return;
+        int price = basePrice;
+        for (int level = 0; level < levelCount; level++) {
+            long countAndDistance = cursor.read();
+            long distance = (countAndDistance & MAX_INLINE_DISTANCE) * SCALE;
+            if (distance == 0) {
+                long signedDistance = cursor.read();
+                distance = fromScaled(signedDistance >>> 1) * ((signedDistance & 1) == 0 ? 1 : -1);
+            }
+            price += direction * (int) distance;
+            side.addLevel(price, readScaled(), (int) (countAndDistance >>> DISTANCE_BITS));
         }
-        long countAndDistance = cursor.read();
-        long distance = (countAndDistance & MAX_INLINE_DISTANCE) * SCALE;
-        if (distance == 0) {
-            long signedDistance = cursor.read();
-            distance = fromScaled(signedDistance >>> 1) * ((signedDistance & 1) == 0 ? 1 : -1);
-        }
-        side.addLevel(basePrice + direction * (int) distance, readScaled(), (int) (countAndDistance >>> DISTANCE_BITS));
     }
 
     private void writeScaled(long value) {

@@ -6,28 +6,19 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Writes or reads a short sequence of unsigned LEB128 integers and bit fields, in a reusable array. It handles eight
- * bytes at once, because a loop over the bytes would mispredict a branch for most integers.
+ * Writes or reads a short sequence of unsigned LEB128 integers, in a reusable array. It handles eight bytes at once,
+ * because a loop over the bytes would mispredict a branch for most integers.
  */
 final class VarintCursor {
     private static final int BITS_PER_BYTE = 7;
     private static final int BITS_PER_WORD = BITS_PER_BYTE * Long.BYTES;
     private static final int MAX_INTEGER_LENGTH = 10;
-    private static final int BYTE_SHIFT = 3;
-    private static final long INTEGER_MASK = 0xffff_ffffL;
     private static final long CONTINUATION_BITS = 0x8080_8080_8080_8080L;
 
     private final UnsafeBuffer buffer;
     private final UnsafeBuffer view = new UnsafeBuffer();
     private int offset;
     private int limit;
-
-    /** The bits of the byte at {@link #offset} that bit fields have used. */
-    private int usedBitCount;
-
-    /** Those bits, while writing. */
-    private long pendingBits;
-
     private boolean malformed;
 
     VarintCursor(int capacity) {
@@ -62,36 +53,6 @@ final class VarintCursor {
         int lastByteShift = (Long.SIZE - 1 - Long.numberOfLeadingZeros(word | 1)) & -Byte.SIZE;
         buffer.putLong(offset, word | (CONTINUATION_BITS & ((1L << lastByteShift) - 1)), LITTLE_ENDIAN);
         offset += 1 + lastByteShift / Byte.SIZE;
-    }
-
-    /** Writes {@code value}, which must fit {@code width} bits, from the lowest free bit. */
-    void writeBits(long value, int width) {
-        if (width > Integer.SIZE) {
-            writeShortBits(value & INTEGER_MASK, Integer.SIZE);
-            writeShortBits(value >>> Integer.SIZE, width - Integer.SIZE);
-        } else {
-            writeShortBits(value, width);
-        }
-    }
-
-    private void writeShortBits(long value, int width) {
-        long bits = pendingBits | (value << usedBitCount);
-        int bitCount = usedBitCount + width;
-        buffer.putLong(offset, bits, LITTLE_ENDIAN);
-        pendingBits = bits >>> (bitCount & -Byte.SIZE);
-        advanceBits(bitCount);
-    }
-
-    /** Ends a series of written or read bit fields at the next whole byte. */
-    void endBits() {
-        offset += Integer.signum(usedBitCount);
-        usedBitCount = 0;
-        pendingBits = 0;
-    }
-
-    private void advanceBits(int bitCount) {
-        offset += bitCount >>> BYTE_SHIFT;
-        usedBitCount = bitCount & (Byte.SIZE - 1);
     }
 
     /** Writes eight little-endian bytes. */
@@ -146,25 +107,6 @@ final class VarintCursor {
             return 0;
         }
         offset += length;
-        return value;
-    }
-
-    /** Inverts {@link #writeBits}, and returns 0 for bits that are past the end. */
-    long readBits(int width) {
-        if (width > Integer.SIZE) {
-            return readShortBits(Integer.SIZE) | (readShortBits(width - Integer.SIZE) << Integer.SIZE);
-        }
-        return readShortBits(width);
-    }
-
-    private long readShortBits(int width) {
-        int bitCount = usedBitCount + width;
-        if (bitCount > (limit - offset) * Byte.SIZE) {
-            malformed = true;
-            return 0;
-        }
-        long value = (buffer.getLong(offset, LITTLE_ENDIAN) >>> usedBitCount) & ((1L << width) - 1);
-        advanceBits(bitCount);
         return value;
     }
 

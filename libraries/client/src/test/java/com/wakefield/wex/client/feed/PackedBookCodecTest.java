@@ -2,7 +2,6 @@ package com.wakefield.wex.client.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.SplittableRandom;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 
@@ -23,37 +22,6 @@ class PackedBookCodecTest extends BookCodecTest {
 
         assertThat(received).hasToString(expected.toString());
         assertThat(received.isMarkedStale()).isTrue();
-    }
-
-    @Test
-    void shouldRebuildDeepLevelsOfEveryWidth() {
-        SplittableRandom random = new SplittableRandom(1);
-        for (int width = 1; width < Long.SIZE; width++) {
-            Book expected = new Book(1);
-            int askPrice = 1;
-            for (int level = 0; level < Book.MAX_DEPTH; level++) {
-                askPrice += 1 + random.nextInt(1 << (width % 27));
-                expected.getAsks()
-                        .addLevel(
-                                askPrice, random.nextLong() >>> (Long.SIZE - width), random.nextInt(1 << (width % 31)));
-            }
-
-            assertThat(applyUpdate(encodeImage(expected))).as("width %d", width).isTrue();
-            assertThat(received).hasToString(expected.toString());
-        }
-    }
-
-    @Test
-    void shouldTakeTwoBytesForEachDeepLevelOfALiquidBook() {
-        Book book = new Book(1);
-        book.getBids().addLevel(100_000, 100, 1);
-        int topLength = encodeImage(book).capacity();
-
-        for (int level = 1; level < Book.MAX_DEPTH; level++) {
-            book.getBids().addLevel(100_000 - 100 * level, 12_000 + 100 * level, 20 + level);
-        }
-
-        assertThat(encodeImage(book).capacity() - topLength).isEqualTo(18);
     }
 
     @Override

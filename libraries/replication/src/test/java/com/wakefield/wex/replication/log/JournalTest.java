@@ -228,7 +228,7 @@ class JournalTest {
         disk.flipBit(FIRST_SEGMENT, LogRecord.VERSION_OFFSET, 3);
         rewriteChecksum(FIRST_SEGMENT, 0, ENTRY_LENGTH, LITTLE_ENDIAN);
 
-        assertThatThrownBy(this::restartProcess).hasMessageContaining("a log record has format version 12");
+        assertThatThrownBy(this::restartProcess).hasMessageContaining("a log record has format version 13");
     }
 
     @Test

@@ -24,9 +24,12 @@ public enum FixFormat {
      * Stores the inputs and reports of message version 4, and assumes that a partition has earlier orders until it has
      * been replayed.
      */
-    V5(5);
+    V5(5),
 
-    public static final FixFormat CURRENT = V5;
+    /** Stores the inputs and reports of message version 5. */
+    V6(6);
+
+    public static final FixFormat CURRENT = V6;
 
     private final int version;
 

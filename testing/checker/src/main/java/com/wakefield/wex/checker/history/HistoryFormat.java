@@ -30,13 +30,13 @@ final class HistoryFormat {
     static final int MAGIC = 0x48584557;
 
     /**
-     * Version 3 added the record types from {@link #FLUSH}, version 4 those from {@link #STALE_MARK}, and version 5
-     * {@link #MAX_ORDER_DELAY}, {@link #ATTRIBUTES_FLAG} and the {@link OrderRecordCodec}.
+     * Version 3 added the record types from {@link #FLUSH}, version 4 those from {@link #STALE_MARK}, version 5
+     * {@link #MAX_ORDER_DELAY} and {@link #ATTRIBUTES_FLAG}, and version 6 the {@link OrderRecordCodec}.
      */
-    static final int VERSION = 5;
+    static final int VERSION = 6;
 
     static final int OLDEST_VERSION = 2;
-    static final int ORDER_CODEC_VERSION = 5;
+    static final int ORDER_CODEC_VERSION = 6;
 
     static final int VERSION_OFFSET = 4;
     static final int CHECKSUM_OFFSET = 8;

@@ -19,7 +19,7 @@ import java.util.zip.GZIPOutputStream;
 
 /** A {@link Digest} on disk: a line with the format version, then JSON, all compressed with gzip. */
 final class DigestFile {
-    private static final int VERSION = 4;
+    private static final int VERSION = 5;
     private static final String MAGIC = "wex-digest ";
     private static final byte[] HEADER = (MAGIC + VERSION + "\n").getBytes(StandardCharsets.US_ASCII);
     private static final JsonMapper JSON = JsonMapper.builder()
