@@ -53,4 +53,18 @@ already took 12 s. Hosts that do not poll keep the brief warm-up.
 ## What remains
 
 Most remaining compilations are of monitoring, the configuration poll and its cipher, which run a few times a second and reach their thresholds minutes after any warm-up. No acknowledgement waits for them.
-A relay still discards `BinaryFeedServer`'s frame handler once, at the first ping of a reader that has paused. The warm-up holds no auction: its classes are initialized and its branches are kept, but the first uncross runs in the interpreter. `WarmUpIT` counts class loads, discarded methods and first compilations.
+A relay still discards `BinaryFeedServer`'s frame handler once, at the first ping of a reader that has paused. The warm-up holds no auction: its classes are initialized and its branches are kept, but the first uncross runs in the interpreter. `benchmarks/first-surge` measures the compilers' work.
+
+## Testing it without a stopwatch
+
+`WarmUpIT` first bounded the JIT's events in a real surge: no class loads, at most 6 discarded methods and 100 first compilations per node. The warm-up ends after 12 s, so a slow host does less of it.
+In one CI run a gateway had delivered 20,730 reports of the planned 500,000, and then compiled 109 methods for the first time. The test had measured the host.
+
+| Option | Result |
+|---|---|
+| A higher bound | Not tried: any bound fails on a slow enough host |
+| In simulated time, no method is entered for the first time in a surge (`-Xcomp`) | 26 methods were, nearly all of timers and heartbeats. Any change of a timer would have moved that list |
+| **In simulated time, each method that a surge of 100,000 requests calls 2,000 times was compiled by the warm-up's traffic** | None is missing. With `-Xbatch` the JIT's counters decide alone, so the result is the same on every host. It fails if the warm-up sends no replaces |
+
+That is `WarmUpCoverageTest`. `WarmUpIT` keeps what does not depend on speed: the surge and the first scrape load no class of the order path, which was the cause of the discarded methods.
+Neither test shows that a given host finishes its warm-up in time.

@@ -39,7 +39,7 @@ public final class OrderPathWarmUp {
     private static final long MAX_PAUSE_NS = MILLISECONDS.toNanos(36);
 
     /** Enough for deep books, and for the compilation of code that one request in a hundred runs. */
-    private static final int MIN_REPORT_COUNT = 500_000;
+    static final int MIN_REPORT_COUNT = 500_000;
 
     private static final String SNAPSHOT_INTERVAL_BYTES = Integer.toString(1 << 20);
 

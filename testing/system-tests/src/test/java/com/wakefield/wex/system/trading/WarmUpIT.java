@@ -18,26 +18,22 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
-/** Counts what the JVMs of replicas and gateways still have to do in their first surge, from their own logs. */
+/**
+ * A class that is loaded late makes the JVM discard compiled code. {@code WarmUpCoverageTest} checks that the warm-up
+ * reaches every method, and benchmarks/first-surge measures the compilers' work.
+ */
 class WarmUpIT extends SystemTestBase {
-    private static final String JAVA_OPTIONS = "-Dwex.spin.us=1 -Dwex.pin=false -XX:TieredStopAtLevel=4"
-            + " -Xlog:jit+compilation=debug,class+load:file=%s/jvm-%%p.log:none:filecount=0";
+    private static final String JAVA_OPTIONS =
+            "-Dwex.spin.us=1 -Dwex.pin=false -Xlog:class+load:file=%s/jvm-%%p.log:none:filecount=0";
 
     /** Monitoring and administration run beside the order path, and no acknowledgement waits for them. */
     private static final String ORDER_PATH_CLASS =
             "(?:org\\.HdrHistogram|com\\.wakefield\\.wex\\.(?:matching|partition|replication|gateway|transport))\\.[\\w.$]+";
 
     private static final Pattern CLASS_LOAD = Pattern.compile("^(" + ORDER_PATH_CLASS + ") source: ");
-    private static final Pattern COMPILATION = Pattern.compile(" [1-4] +(" + ORDER_PATH_CLASS + "::\\S+) .*bytes\\)$");
-    private static final Pattern DEOPTIMIZATION =
-            Pattern.compile(" 4 +(" + ORDER_PATH_CLASS + "::\\S+) .*made not entrant");
-
-    // Timers cause a few of each at any load. A cold process has thousands of first compilations.
-    private static final int MAX_DEOPTIMIZATION_COUNT = 6;
-    private static final int MAX_FIRST_COMPILATION_COUNT = 100;
 
     @Test
-    void shouldRunTheFirstSurgeAndTheFirstScrapeInCompiledCode() throws IOException {
+    void shouldLoadNoClassOfTheOrderPathInTheFirstSurgeAndTheFirstScrape() throws IOException {
         String javaOptions = JAVA_OPTIONS.formatted(workingDirectory);
         // The nodes load their classes from the JAR files, as in production.
         Map<String, String> environment = Map.of(
@@ -71,14 +67,9 @@ class WarmUpIT extends SystemTestBase {
             List<String> lines = readLog(node);
             List<String> startLines = lines.subList(0, startLineCounts.get(node));
             List<String> surgeLines = lines.subList(startLines.size(), lines.size());
-            Set<String> firstCompilations = findNames(surgeLines, COMPILATION);
-            firstCompilations.removeAll(findNames(startLines, COMPILATION));
 
-            assertThat(findNames(startLines, CLASS_LOAD)).isNotEmpty();
-            assertThat(findNames(startLines, COMPILATION)).hasSizeGreaterThan(MAX_FIRST_COMPILATION_COUNT);
-            assertThat(findNames(surgeLines, CLASS_LOAD)).isEmpty();
-            assertThat(findNames(surgeLines, DEOPTIMIZATION)).hasSizeLessThanOrEqualTo(MAX_DEOPTIMIZATION_COUNT);
-            assertThat(firstCompilations).hasSizeLessThanOrEqualTo(MAX_FIRST_COMPILATION_COUNT);
+            assertThat(findLoadedClasses(startLines)).contains("org.HdrHistogram.ConcurrentHistogram");
+            assertThat(findLoadedClasses(surgeLines)).isEmpty();
         }
     }
 
@@ -86,9 +77,9 @@ class WarmUpIT extends SystemTestBase {
         return Files.readAllLines(workingDirectory.resolve("jvm-" + node.get("pid") + ".log"));
     }
 
-    private static Set<String> findNames(List<String> lines, Pattern pattern) {
+    private static Set<String> findLoadedClasses(List<String> lines) {
         Set<String> names = new HashSet<>();
-        lines.stream().map(pattern::matcher).filter(Matcher::find).forEach(match -> names.add(match.group(1)));
+        lines.stream().map(CLASS_LOAD::matcher).filter(Matcher::find).forEach(match -> names.add(match.group(1)));
         return names;
     }
 }
