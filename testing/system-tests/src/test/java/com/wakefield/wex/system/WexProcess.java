@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
@@ -69,6 +70,21 @@ public final class WexProcess {
         assertThat(waitForExit()).as(this::toString).isNotZero();
         assertThat(readErrors()).contains(expectedErrors);
         return this;
+    }
+
+    /**
+     * Returns the output of a command that ends with the verdicts of {@code wex check}. The feeds' one-second catch-up
+     * needs free cores, so only the simulator's tests assert it. Every other promise must hold.
+     */
+    public String expectSafeHistory() {
+        int exitStatus = waitForExit();
+        String output = readOutput();
+        List<String> violations =
+                output.lines().filter(line -> line.startsWith("VIOLATED ")).toList();
+        assertThat(output).as(this::toString).contains("Safety: clean");
+        assertThat(violations).as(this::toString).allMatch(line -> line.startsWith("VIOLATED FEED_CATCH_UP "));
+        assertThat(exitStatus).as(this::toString).isEqualTo(violations.isEmpty() ? 0 : 1);
+        return output;
     }
 
     /** Waits for {@code condition}, and fails if the process ends first. */

@@ -113,7 +113,9 @@ public final class EventStreamClient implements AutoCloseable {
                 .handler(new ChannelInitializer<Channel>() {
                     @Override
                     protected void initChannel(Channel created) {
-                        created.pipeline().addLast(new SilenceDetector(reader));
+                        created.pipeline()
+                                .addLast(new SilenceDetector(() -> reader.failOnce(
+                                        "silent for " + SILENCE_TIMEOUT_MS + " ms", SILENCE_TIMEOUT_MS)));
                         access.getSslContext()
                                 .ifPresent(context -> created.pipeline().addLast(createSslHandler(context)));
                         created.pipeline()
@@ -148,12 +150,12 @@ public final class EventStreamClient implements AutoCloseable {
     }
 
     /** Counts checks without input instead of time, so that a pause of this process is not the other node's silence. */
-    private static final class SilenceDetector extends ChannelInboundHandlerAdapter {
-        private final EventReader reader;
+    static final class SilenceDetector extends ChannelInboundHandlerAdapter {
+        private final Runnable silenceListener;
         private int silentCheckCount;
 
-        SilenceDetector(EventReader reader) {
-            this.reader = reader;
+        SilenceDetector(Runnable silenceListener) {
+            this.silenceListener = silenceListener;
         }
 
         @Override
@@ -175,7 +177,7 @@ public final class EventStreamClient implements AutoCloseable {
 
         private void checkSilence(ChannelHandlerContext context) {
             if (++silentCheckCount * SILENCE_CHECK_INTERVAL_MS >= SILENCE_TIMEOUT_MS) {
-                reader.failOnce("silent for " + SILENCE_TIMEOUT_MS + " ms", SILENCE_TIMEOUT_MS);
+                silenceListener.run();
                 context.close();
             }
         }

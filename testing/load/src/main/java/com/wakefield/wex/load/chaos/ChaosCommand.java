@@ -43,6 +43,12 @@ public final class ChaosCommand implements Callable<Integer> {
             description = "Repeats runs, with consecutive seeds, until N faults have been injected (default: one run).")
     private int minFaultCount;
 
+    @Option(
+            names = "--no-speed-limits",
+            description = "For a host without free cores: passes a run whose feeds catch up late, or whose "
+                    + "acknowledgements pause for too long. The limits of orders still apply.")
+    private boolean ignoresSpeedLimits;
+
     @Mixin
     private FaultTestOptions options;
 
@@ -58,6 +64,7 @@ public final class ChaosCommand implements Callable<Integer> {
                     scenario,
                     options,
                     options.seed + runCount++,
+                    !ignoresSpeedLimits,
                     output,
                     spec.commandLine().getErr());
             faults.addAll(run.execute());

@@ -19,7 +19,13 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 
 /** One run of a campaign: a new cluster, load, a scenario's faults, and the check. */
-record ChaosRun(Scenario scenario, FaultTestOptions options, long seed, PrintWriter output, PrintWriter progress) {
+record ChaosRun(
+        Scenario scenario,
+        FaultTestOptions options,
+        long seed,
+        boolean checksSpeed,
+        PrintWriter output,
+        PrintWriter progress) {
 
     /** Returns the injected faults. Throws if the run failed. */
     List<Fault> execute() throws IOException, InterruptedException {
@@ -67,13 +73,13 @@ record ChaosRun(Scenario scenario, FaultTestOptions options, long seed, PrintWri
         LoadSummary summary = load.awaitSummary();
 
         // The feeds' deadline starts when load eases. It presumes one publisher per partition and one relay per tier.
-        boolean checksCatchUp = !feedOutageAtPeakEnd.join();
+        boolean checksCatchUp = checksSpeed && !feedOutageAtPeakEnd.join();
         CheckReport check = testRun.stopAndCheck();
         if (!check.isClean() && (checksCatchUp || !check.violatesOnly(Promise.FEED_CATCH_UP))) {
             output.println(check.text());
             throw new IllegalStateException("the check is not clean");
         }
-        if (summary.maxAckGapMs() > scenario.getMaxAckGapMs()) {
+        if (checksSpeed && summary.maxAckGapMs() > scenario.getMaxAckGapMs()) {
             throw new IllegalStateException("a partition acknowledged nothing for " + summary.maxAckGapMs() + " ms");
         }
         output.printf(
@@ -85,8 +91,12 @@ record ChaosRun(Scenario scenario, FaultTestOptions options, long seed, PrintWri
                 summary.busy(),
                 summary.fills(),
                 summary.maxAckGapMs(),
-                checksCatchUp ? "" : " (feed catch-up not judged: a whole tier of the feed was down when load eased)");
+                checksCatchUp ? "" : " (feed catch-up not judged: " + describeCatchUpExemption() + ")");
         return injector.getFaults();
+    }
+
+    private String describeCatchUpExemption() {
+        return checksSpeed ? "a whole tier of the feed was down when load eased" : "--no-speed-limits";
     }
 
     private Path writeSubscriberGroups(FaultTestRun testRun) {

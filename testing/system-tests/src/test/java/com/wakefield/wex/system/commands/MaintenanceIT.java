@@ -82,6 +82,6 @@ class MaintenanceIT extends SystemTestBase {
 
     private void assertCleanHistory(WexProcess load) {
         load.expectSuccess();
-        assertThat(runWex("check O --dir D")).contains("against 3 journals", "Result: clean");
+        assertThat(startWex("check O --dir D").expectSafeHistory()).contains("against 3 journals");
     }
 }

@@ -231,7 +231,7 @@ class MarketDayIT extends SystemTestBase {
                 .containsPattern(",OLDCO,\\d+,9.80,30,,auction,")
                 .containsPattern(",OLDCO,\\d+,9.90,-20,buy,auction,");
         for (int index = 0; index < loads.size(); index++) {
-            assertThat(runWex("check O" + index + " --dir D")).contains("Result: clean");
+            startWex("check O" + index + " --dir D").expectSafeHistory();
         }
 
         runWex("cluster start --dir D");

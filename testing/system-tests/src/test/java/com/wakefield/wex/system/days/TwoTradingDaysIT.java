@@ -52,9 +52,11 @@ class TwoTradingDaysIT extends SystemTestBase {
         assertThat(closeMarket()).isPositive();
         String secondDayOutputs = finishLoad();
 
-        assertThat(runWex("check " + firstDayOutputs + " --dir " + firstDayDirectory))
-                .contains("against 3 journals", "Result: clean");
-        assertThat(runWex("check " + secondDayOutputs + " --dir D")).contains("against 6 journals", "Result: clean");
+        assertThat(startWex("check " + firstDayOutputs + " --dir " + firstDayDirectory)
+                        .expectSafeHistory())
+                .contains("against 3 journals");
+        assertThat(startWex("check " + secondDayOutputs + " --dir D").expectSafeHistory())
+                .contains("against 6 journals");
         assertThat(firstDayTradeCount)
                 .as("the load's trades and that of NEWCO")
                 .isEqualTo(countFills(firstDayOutputs) / 2 + 1);

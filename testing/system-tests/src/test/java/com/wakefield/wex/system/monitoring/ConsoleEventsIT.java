@@ -28,6 +28,9 @@ class ConsoleEventsIT extends ConsoleTestBase {
         Instant beforeFailure = Instant.now().truncatedTo(MILLIS);
         killNodes(List.of(primary));
         String successor = waitForPrimary().get("name").asText();
+        browser.openPage(getConsoleUrl("publisher-0-0"));
+        findEventTime("unplanned: " + primary.get("name").asText());
+        findEventTime("unplanned failover: " + successor);
         Instant beforeHalt = Instant.now().truncatedTo(MILLIS);
         runWex("admin halt --dir D ACME");
         Instant afterHalt = Instant.now();
@@ -64,7 +67,7 @@ class ConsoleEventsIT extends ConsoleTestBase {
     }
 
     private void expectMaintenanceToBePlanned() {
-        int downCount = listEventTimes("is down").size();
+        List<String> failures = listFailures();
 
         runWex("admin handover --dir D --partition 0");
         findEventTime("planned handover: replica-0-");
@@ -85,24 +88,45 @@ class ConsoleEventsIT extends ConsoleTestBase {
 
         findEventTime("gateway-0 has started again after a planned stop");
         findEventTime("gateway-1 has started again after a planned stop");
-        assertThat(listEventTimes("is down")).hasSize(downCount);
+        assertThat(listFailures()).isEqualTo(failures);
     }
 
     private void expectTheRateToContinueThroughARestartOfEachGateway() {
         WexProcess load = startLoad("O", "--dir D --profile steady --rate 500 --seconds 600");
         browser.waitForText("#figures dd", "^[4-6]\\d\\d$");
-        browser.runScript("""
-                const rate = document.querySelector("#figures dd");
-                window.shownRates = [];
-                new MutationObserver(() => shownRates.push(rate.textContent)).observe(rate, { childList: true });""");
 
         runWex("admin restart --dir D --kind gateway");
 
         browser.waitForText("#status", ALL_READY);
-        assertThat((List<?>) browser.runScript("return shownRates"))
-                .isNotEmpty()
-                .allSatisfy(rate -> assertThat((String) rate).matches("[1-9].*"));
+        browser.waitForText("#figures dd", "^[4-6]\\d\\d$");
+        assertThat(computeRatesThroughARestart()).isEqualTo("500,500,500,500,500,500,500");
         load.getHandle().destroyForcibly();
+    }
+
+    /** One gateway has 500 requests a second until second 4, and then restarts. The other takes them over. */
+    private Object computeRatesThroughARestart() {
+        return browser.runScript("""
+                return import("./cluster.js").then(({ Cluster, sumRates }) => {
+                  const cluster = new Cluster();
+                  cluster.applyTopology({ nodes: ["old", "new"].map((name) => ({ name, kind: "gateway" })) });
+                  const addSample = (name, pid, second, count) =>
+                    cluster.nodesByName.get(name).window.addSample(
+                      { pid, monotonic_ms: 1000 * second, metrics: { requests: { "": count } } }, 1000 * second);
+                  const rates = [];
+                  for (let second = 0; second <= 8; second++) {
+                    addSample("new", 1, second, 500 * Math.max(0, second - 4));
+                    if (second <= 4) {
+                      addSample("old", 2, second, 500 * second);
+                    } else if (second === 5) {
+                      cluster.applyNodeEvent({ type: "down", name: "old", cause: "refused", running: false });
+                    } else if (second >= 7) {
+                      addSample("old", 3, second, 0);
+                    }
+                    const range = { startMs: 1000 * (second - 2), endMs: 1000 * second };
+                    rates.push(sumRates(cluster.getNodes("gateway"), "requests", "", range));
+                  }
+                  return rates.slice(2).join();
+                });""");
     }
 
     private void expectEventsToSurviveARestartOfAllNodes() {
@@ -128,8 +152,18 @@ class ConsoleEventsIT extends ConsoleTestBase {
         browser.waitForText("#status", "Trading day " + day + "(?s).*Market open.*" + ALL_READY);
         findEventTime("planned: next-day " + day);
         findEventTime("planned: open");
-        assertThat(listEventTimes("is down")).isEmpty();
+        assertThat(listFailures()).isEmpty();
         assertThat(listEventTimes("halt ACME")).isEmpty();
+    }
+
+    /** Leaves out silences, since any node of a crowded host can be silent. A stop closes its connections instead. */
+    private List<String> listFailures() {
+        List<?> texts = (List<?>) browser.runScript("""
+                return [...document.querySelectorAll("#day-events li")].map((row) => row.lastChild.textContent);""");
+        return texts.stream()
+                .map(String.class::cast)
+                .filter(text -> text.contains(" is down") && !text.contains(": silent"))
+                .toList();
     }
 
     /** Waits for an event that contains {@code text}, and returns the time of the latest. */

@@ -236,7 +236,7 @@ class RecoverPartitionIT extends SystemTestBase {
                 .containsOnlyOnce("filled");
         loop.close();
         runWex("load --dir D --output O --profile steady --rate 2000 --seconds 2 --subscribers 5 --no-warm-up");
-        assertThat(runWex("check O --dir D")).contains("against 3 journals", "Result: clean");
+        assertThat(startWex("check O --dir D").expectSafeHistory()).contains("against 3 journals");
     }
 
     private TradingSession logIn() {

@@ -9,7 +9,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ChaosIT extends SystemTestBase {
-    private static final String CHAOS = "chaos --work-dir work --seed 1 --rate 4000 --subscribers 20 " + SMALL_CLUSTER;
+    /** {@code CatchUpScenarioTest} and {@code ClientScenarioTest} assert the speed limits in simulated time. */
+    private static final String CHAOS =
+            "chaos --no-speed-limits --work-dir work --seed 1 --rate 4000 --subscribers 20 " + SMALL_CLUSTER;
 
     @Test
     void shouldKeepEveryPromiseUnderRandomFaults() {

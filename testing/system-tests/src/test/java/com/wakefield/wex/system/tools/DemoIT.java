@@ -12,8 +12,8 @@ class DemoIT extends SystemTestBase {
 
     @Test
     void shouldKillAPrimaryAndCheckClean() {
-        assertThat(runWex(DEMO + allocatePorts() + " --seconds 10"))
-                .contains("Killed the primary replica-0-", "Result: clean");
+        assertThat(startWex(DEMO + allocatePorts() + " --seconds 10").expectSafeHistory())
+                .contains("Killed the primary replica-0-");
         assertThat(workingDirectory.resolve("work")).isEmptyDirectory();
     }
 
