@@ -1,5 +1,8 @@
 package com.wakefield.wex.cli.admin;
 
+import java.util.stream.Stream;
+import java.time.LocalDate;
+import com.wakefield.wex.config.market.LostHistory;
 import static java.util.Objects.requireNonNullElse;
 
 import com.wakefield.wex.admin.Empty;
@@ -190,7 +193,7 @@ final class NextDayCommand extends TopologyCommand {
                     draft.path().resolve(SymbolsFile.NAME), plan.rebalanceListings(getPartitionCount(config), pins));
             StartOfDayFile.write(
                     draft.path().resolve(StartOfDayFile.NAME),
-                    plan.listStartOfDayCommands(findFirstRecoveryNumber(client)));
+                    plan.listStartOfDayCommands(findFirstRecoveryNumber(client, draft.path())));
             if (!config.renamedSymbols().isEmpty()) {
                 RenamedSymbolsFile.write(draft.path(), List.of());
             }
@@ -261,15 +264,21 @@ final class NextDayCommand extends TopologyCommand {
     }
 
     /**
-     * A member's stream position names only the date. So a date that begins again uses new numbers, as after a
+     * A member's stream position names only the date. So a date that may have begun before uses new numbers, as after a
      * recovery, and a member that resumes from an old position skips nothing.
      */
-    private int findFirstRecoveryNumber(AdminClient client) {
+    private int findFirstRecoveryNumber(AdminClient client, Path draftPath) {
         // The first two releases recorded an ended day only as its directory.
         boolean isKept = ClusterDirectory.exists(client.getDirectory().getPastDayDirectory(tradingDay));
-        return client.getVersion().endedDays().stream()
-                .filter(day -> day.tradingDay() == tradingDay)
-                .mapToInt(day -> day.recoveryNumber() + 1)
+        LocalDate today = LocalDate.now(client.getConfig().settings().timeZone());
+        return Stream.concat(
+                        client.getVersion().endedDays().stream()
+                                .filter(day -> day.tradingDay() == tradingDay)
+                                .map(EndedDay::recoveryNumber),
+                        LostHistory.read(draftPath).stream()
+                                .filter(lost -> lost.mayInclude(tradingDay, today))
+                                .map(LostHistory::recoveryNumber))
+                .mapToInt(usedNumber -> usedNumber + 1)
                 .reduce(isKept ? 1 : 0, Math::max);
     }
 

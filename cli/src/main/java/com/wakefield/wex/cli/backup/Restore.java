@@ -1,5 +1,6 @@
 package com.wakefield.wex.cli.backup;
 
+import com.wakefield.wex.config.market.LostHistory;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigFiles;
@@ -39,7 +40,12 @@ record Restore(BackupDirectory backup, RestoreTarget target, ClusterFile cluster
         writeReferenceData(backupConfig.readFiles());
         CredentialsFile.write(target.path().resolve(CredentialsFile.NAME), accounts);
         OperatorsFile.write(target.path().resolve(OperatorsFile.NAME), operators);
-        writeReplicas(cluster, fork);
+        ClusterConfig config = cluster.loadConfig();
+        Instant now = Instant.now();
+        LostHistory.create(config, fork.recoveryNumber(), now)
+                .addTo(ConfigFiles.read(target.path()))
+                .write(target.path());
+        writeReplicas(cluster, config, fork, now);
         progress.accept("the replaced files are in "
                 + target.finishRestore(clusterFile, backup.computeId(), fork.recoveryNumber()));
         if (!newUsernames.isEmpty()) {
@@ -56,10 +62,9 @@ record Restore(BackupDirectory backup, RestoreTarget target, ClusterFile cluster
         new ConfigFiles(Math.max(files.revision() + 1, System.currentTimeMillis()), texts).write(target.path());
     }
 
-    private void writeReplicas(ClusterDirectory cluster, OperatorFork fork) {
-        ClusterConfig config = cluster.loadConfig();
+    private void writeReplicas(ClusterDirectory cluster, ClusterConfig config, OperatorFork fork, Instant now) {
         ReplicaRestore restore = new ReplicaRestore(
-                config, LogSizes.DEFAULTS, fork, Instant.EPOCH.until(Instant.now(), ChronoUnit.NANOS));
+                config, LogSizes.DEFAULTS, fork, Instant.EPOCH.until(now, ChronoUnit.NANOS));
         for (List<NodeConfig> replicas : config.listReplicaSets()) {
             for (NodeConfig replica : replicas) {
                 restore.writeReplica(

@@ -1,5 +1,6 @@
 package com.wakefield.wex.config;
 
+import com.wakefield.wex.config.market.LostHistory;
 import static java.util.stream.Collectors.toMap;
 
 import com.wakefield.wex.config.accounts.CredentialsFile;
@@ -43,6 +44,7 @@ public record ConfigFiles(long revision, Map<String, String> textsByName) {
             StartOfDayFile.NAME,
             RenamedSymbolsFile.NAME,
             EndedDaysFile.NAME,
+            LostHistory.FILE_NAME,
             OperatorsFile.NAME,
             SiteFile.NAME,
             ClusterFile.NAME);

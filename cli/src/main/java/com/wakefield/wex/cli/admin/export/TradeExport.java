@@ -61,7 +61,7 @@ public final class TradeExport {
         // A recovery can replace trades with as many others. It always raises its partition's number.
         Path recoveriesFile = directory.resolve("trades.recoveries");
         long recoverySum = statusesByPrimary.values().stream()
-                .mapToLong(PartitionStatus::recoveryNumber)
+                .mapToLong(status -> config.getFirstRecoveryNumber() + status.recoveryNumber())
                 .sum();
         long exportedRecoverySum = Files.exists(recoveriesFile) ? TextFiles.readNumber(recoveriesFile) : 0;
         if (Files.exists(file)

@@ -1,5 +1,7 @@
 package com.wakefield.wex.system.storage;
 
+import java.util.regex.Pattern;
+import java.time.LocalDate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -74,6 +76,29 @@ class RestoreIT extends DisasterTestBase {
         runWex("admin close --dir D");
         runWex("admin next-day --dir D "
                 + ClusterDay.parseDate(loadClusterConfig().tradingDay()).plusDays(1));
+    }
+
+    @Test
+    void shouldUseNewNumbersOnEachDayThatTheLostClusterHadBegunAfterItsBackup() {
+        createCluster("--sessions 4 --symbols symbols.csv");
+        runWex("admin close --dir D");
+        runWex("admin backup --dir D --output B");
+        LocalDate backupDate = ClusterDay.parseDate(loadClusterConfig().tradingDay());
+        List<LocalDate> dates = List.of(backupDate.plusDays(1), backupDate.plusDays(2));
+        List<String> lostMatchIds = dates.stream().map(date -> tradeOnNextDay(date, 500)).toList();
+        runWex("cluster stop --dir D");
+        IoUtil.delete(workingDirectory.resolve("D/data").toFile(), false);
+
+        runWex(RESTORE);
+
+        for (int index = 0; index < dates.size(); index++) {
+            String matchId = tradeOnNextDay(dates.get(index), 7);
+            assertThat(matchId).isNotEqualTo(lostMatchIds.get(index));
+            assertThat(runWex("order reports --dir D --session 1")).startsWith("notice");
+            assertThat(workingDirectory.resolve("D/days/" + loadClusterConfig().tradingDay() + "/trades.csv"))
+                    .content()
+                    .contains(matchId);
+        }
     }
 
     @Test
@@ -181,6 +206,21 @@ class RestoreIT extends DisasterTestBase {
     }
 
     /** Kills every node, and leaves only the secrets in D. */
+    /** Begins {@code date}, and closes it after one trade. Returns its match ID. */
+    private String tradeOnNextDay(LocalDate date, int quantity) {
+        runWex("admin next-day --dir D " + date);
+        runWex("admin open --dir D");
+        runWex("order enter --dir D --session 1 buy " + quantity + " ACME 9.00");
+        String fill = runWex("order enter --dir D --session 2 sell " + quantity + " ACME 9.00");
+        runWex("admin close --dir D");
+        return Pattern.compile("match_id=(\\d+)")
+                .matcher(fill)
+                .results()
+                .findFirst()
+                .orElseThrow()
+                .group(1);
+    }
+
     private void destroyCluster() {
         killNodes(findNodes(node -> node.has("pid")));
         FileSystemDisk disk = new FileSystemDisk(workingDirectory.resolve("D"));

@@ -1,0 +1,23 @@
+# Days that only a lost site knows
+
+**Problem.** A backup of Monday's close says nothing about Tuesday. If the site traded on Tuesday and was then lost, the restored cluster begins Tuesday again, and its IDs, report numbers and ITCH name all start from the same values
+([bug 701](bugs/701-lost-days-numbers-are-used-again.md)). It cannot learn which dates were begun, so it has to assume.
+
+| Option | Result |
+|---|---|
+| Ask the operator for the last date begun | A wrong answer repeats IDs silently, and the default has to be safe |
+| Renumber every day, restored or not | No assumption. But ITCH readers compute a day's session name, and every member would get a notice each morning for good |
+| Renumber only the next day | Misses a second lost day, as after a backup that failed on one evening |
+| Renumber after any day that had a recovery | Needs no file. But a planned switch and `recover-partition` lose no later day, and would cause notices for days |
+| **Record the fork's date and number in the configuration, and renumber for ten days** | Chosen. The record reaches every host, backups and the standby like any other file |
+
+All were weighed by reading; only the last was built.
+
+**Which dates.** A site begins a date at most a long weekend ahead of the clock, and ten days is the distance beyond which `next-day` asks for a confirmation. Rehearsals begin dates that have nothing to do with the clock,
+so during the ten days every date counts, and after them only those up to the tenth.
+
+**Which number.** A fork's recovery number grows with the age of the restored day, by one in 10 s, which is faster than recoveries can occur. Every lost day is younger than the restored one. So the fork's number is above all that a lost day
+has used, and above that of an earlier restore of the same backup. Each later date starts from the next number.
+
+**The limit.** The number has 16 bits, because a sequence is that number times 10^11, and JSON readers round above 2^53. A fork adds up to 30,001, so a day starts from at most 35,001. That is reached once the restored days were four days old
+in total, within one period of ten days. Report sequences can then repeat those of a lost day. Order and match IDs and ITCH names cannot, since they come from the clock and from a random ID.
