@@ -19,17 +19,19 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReleasedClientIT extends SystemTestBase {
     private static final Path FIXTURE = Path.of("src/test/resources/released-client");
 
-    @Test
+    @ParameterizedTest
+    @ValueSource(strings = {"d7052dd", "c99d415"})
     @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    void shouldServeTheClientLibraryOfTheLastRelease() throws IOException {
+    void shouldServeTheClientLibraryOfARelease(String commit) throws IOException {
         createCluster(TINY_CLUSTER + " --set max_sweep_orders=2");
-        Process member = startMember(loadClusterConfig());
+        Process member = startMember(commit, loadClusterConfig());
 
         try (BufferedReader output = member.inputReader(UTF_8)) {
             assertThat(output.readLine())
@@ -57,13 +59,13 @@ class ReleasedClientIT extends SystemTestBase {
         }
     }
 
-    private static Process startMember(ClusterConfig config) throws IOException {
+    private static Process startMember(String commit, ClusterConfig config) throws IOException {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
                 "-Dslf4j.internal.verbosity=ERROR",
                 "-cp",
-                FIXTURE.resolve("wex-client-d7052dd.jar") + File.pathSeparator + listThirdPartyJars(),
+                FIXTURE.resolve("wex-client-" + commit + ".jar") + File.pathSeparator + listThirdPartyJars(),
                 FIXTURE.resolve("ReleasedMember.java").toString(),
                 config.getNodes(NodeKind.GATEWAY)
                         .get(0)
