@@ -1,8 +1,5 @@
 package com.wakefield.wex.cli.admin;
 
-import java.util.stream.Stream;
-import java.time.LocalDate;
-import com.wakefield.wex.config.market.LostHistory;
 import static java.util.Objects.requireNonNullElse;
 
 import com.wakefield.wex.admin.Empty;
@@ -23,6 +20,7 @@ import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.config.cluster.NodePlanner;
 import com.wakefield.wex.config.market.EndedDaysFile;
 import com.wakefield.wex.config.market.EndedDaysFile.EndedDay;
+import com.wakefield.wex.config.market.LostHistory;
 import com.wakefield.wex.config.market.RenamedSymbolsFile;
 import com.wakefield.wex.config.market.StartOfDayFile;
 import com.wakefield.wex.config.market.SymbolsFile;
@@ -38,10 +36,12 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -1,6 +1,5 @@
 package com.wakefield.wex.cli.backup;
 
-import com.wakefield.wex.config.market.LostHistory;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigFiles;
@@ -10,6 +9,7 @@ import com.wakefield.wex.config.accounts.CredentialsFile;
 import com.wakefield.wex.config.accounts.OperatorsFile;
 import com.wakefield.wex.config.cluster.ClusterFile;
 import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.market.LostHistory;
 import com.wakefield.wex.replication.backup.OperatorFork;
 import com.wakefield.wex.replication.backup.ReplicaRestore;
 import com.wakefield.wex.replication.segment.LogSizes;
@@ -63,8 +63,8 @@ record Restore(BackupDirectory backup, RestoreTarget target, ClusterFile cluster
     }
 
     private void writeReplicas(ClusterDirectory cluster, ClusterConfig config, OperatorFork fork, Instant now) {
-        ReplicaRestore restore = new ReplicaRestore(
-                config, LogSizes.DEFAULTS, fork, Instant.EPOCH.until(now, ChronoUnit.NANOS));
+        ReplicaRestore restore =
+                new ReplicaRestore(config, LogSizes.DEFAULTS, fork, Instant.EPOCH.until(now, ChronoUnit.NANOS));
         for (List<NodeConfig> replicas : config.listReplicaSets()) {
             for (NodeConfig replica : replicas) {
                 restore.writeReplica(

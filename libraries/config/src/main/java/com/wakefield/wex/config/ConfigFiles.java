@@ -1,6 +1,5 @@
 package com.wakefield.wex.config;
 
-import com.wakefield.wex.config.market.LostHistory;
 import static java.util.stream.Collectors.toMap;
 
 import com.wakefield.wex.config.accounts.CredentialsFile;
@@ -10,6 +9,7 @@ import com.wakefield.wex.config.accounts.OperatorsFile;
 import com.wakefield.wex.config.accounts.RemovedSessionsFile;
 import com.wakefield.wex.config.cluster.ClusterFile;
 import com.wakefield.wex.config.market.EndedDaysFile;
+import com.wakefield.wex.config.market.LostHistory;
 import com.wakefield.wex.config.market.RenamedSymbolsFile;
 import com.wakefield.wex.config.market.StartOfDayFile;
 import com.wakefield.wex.config.market.SymbolsFile;

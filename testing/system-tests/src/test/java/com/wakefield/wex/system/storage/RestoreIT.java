@@ -1,7 +1,5 @@
 package com.wakefield.wex.system.storage;
 
-import java.util.regex.Pattern;
-import java.time.LocalDate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,9 +17,11 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
@@ -85,7 +85,8 @@ class RestoreIT extends DisasterTestBase {
         runWex("admin backup --dir D --output B");
         LocalDate backupDate = ClusterDay.parseDate(loadClusterConfig().tradingDay());
         List<LocalDate> dates = List.of(backupDate.plusDays(1), backupDate.plusDays(2));
-        List<String> lostMatchIds = dates.stream().map(date -> tradeOnNextDay(date, 500)).toList();
+        List<String> lostMatchIds =
+                dates.stream().map(date -> tradeOnNextDay(date, 500)).toList();
         runWex("cluster stop --dir D");
         IoUtil.delete(workingDirectory.resolve("D/data").toFile(), false);
 
