@@ -111,7 +111,9 @@ final class InvariantValidator {
 
     private long validateSession(Session session) {
         long orderCount = 0;
-        for (int listingIndex = 0; session.hasOrderList(listingIndex); listingIndex++) {
+        for (int listingIndex = session.findNextListingIndex(0);
+                listingIndex != Session.NO_LISTING_INDEX;
+                listingIndex = session.findNextListingIndex(listingIndex + 1)) {
             orderCount += validateOrderList(session, listingIndex);
         }
         requireEqual("a session's open order count", session.openOrderCount, orderCount);

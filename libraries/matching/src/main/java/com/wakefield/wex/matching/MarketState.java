@@ -3,6 +3,7 @@ package com.wakefield.wex.matching;
 import com.wakefield.wex.matching.auction.AuctionSchedule;
 import com.wakefield.wex.matching.book.Book;
 import com.wakefield.wex.matching.book.BookTable;
+import com.wakefield.wex.matching.book.LatestIdIndex;
 import com.wakefield.wex.matching.book.NativeMemory;
 import com.wakefield.wex.matching.book.Order;
 import com.wakefield.wex.matching.book.OrderExtensions;
@@ -12,6 +13,7 @@ import com.wakefield.wex.matching.book.OrderQueue;
 import com.wakefield.wex.matching.book.PriceLevels;
 import com.wakefield.wex.matching.book.PriceTrie;
 import com.wakefield.wex.matching.book.RecordPool;
+import com.wakefield.wex.matching.book.SparseOrderLists;
 import com.wakefield.wex.matching.hidden.ReserveOrders;
 import com.wakefield.wex.matching.sweep.SweepRateLimiter;
 import com.wakefield.wex.matching.trade.CrossLog;
@@ -27,12 +29,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 import org.agrona.BitUtil;
 import org.agrona.collections.LongArrayList;
 import org.agrona.collections.LongHashSet;
@@ -44,12 +44,13 @@ public final class MarketState implements AutoCloseable {
     private static final int RESERVED_BYTES_PER_ORDER = Order.BYTES + OrderIndex.BYTES_PER_ORDER + 32;
 
     final NativeMemory memory = new NativeMemory();
-    public final RecordPool orders = new RecordPool(memory, Order.BYTES);
+    public final RecordPool orders = RecordPool.createWithNullRecord(memory, Order.BYTES);
     public final OrderExtensions extensions = new OrderExtensions(memory);
     public final BookTable bookTable = new BookTable(memory);
     public final PriceTrie trie = new PriceTrie(memory);
     public final PriceLevels levels = new PriceLevels(memory, orders, trie);
     public final OrderIndex orderIndex = new OrderIndex(memory, orders);
+    private final RecordPool latestIdChunks = new RecordPool(memory, LatestIdIndex.CHUNK_BYTES);
     public final List<OrderBook> books = new ArrayList<>();
     public final AuctionSchedule auctions = new AuctionSchedule();
     public final BandedBooks bandedBooks = new BandedBooks(levels);
@@ -88,6 +89,9 @@ public final class MarketState implements AutoCloseable {
 
     private final BitSet sessionIds = new BitSet();
     private @Nullable Session[] sessions = new Session[0];
+
+    /** It only falls, so a session that has a sparse list never extends its dense ones. */
+    private long remainingDenseListBytes = MatchingEngine.MAX_DENSE_LIST_BYTES;
 
     @Nullable
     public OrderBook findBook(long symbol) {
@@ -187,10 +191,15 @@ public final class MarketState implements AutoCloseable {
             sessions = Arrays.copyOf(sessions, BitUtil.findNextPositivePowerOfTwo(id + 1));
         }
         if (sessions[id] == null) {
-            sessions[id] = new Session(id);
+            sessions[id] = createSession(id);
             sessionIds.set(id);
         }
         return getSession(id);
+    }
+
+    /** Returns a session that is not part of this state. */
+    Session createSession(int id) {
+        return new Session(id, new LatestIdIndex(id, orders, latestIdChunks), new SparseOrderLists(memory, trie));
     }
 
     public void setGracePeriodMs(Session session, int gracePeriodMs) {
@@ -247,6 +256,7 @@ public final class MarketState implements AutoCloseable {
         long[] ids = new long[session.openOrderCount];
         int count = 0;
         for (int listingIndex = 0; count < ids.length; listingIndex++) {
+            listingIndex = session.findNextListingIndex(listingIndex);
             for (int handle = session.getOldestOrder(listingIndex); handle != RecordPool.NULL; ) {
                 long order = orders.getAddress(handle);
                 ids[count++] = Order.getFirstOrderId(order);
@@ -258,15 +268,13 @@ public final class MarketState implements AutoCloseable {
 
     /** Call this after reading a snapshot. */
     void rebuildLatestIdIndexes() {
-        IntStream.rangeClosed(1, orders.getHighestHandle())
-                .filter(handle ->
-                        Order.getOrderId(orders.getAddress(handle)) != Order.getFirstOrderId(orders.getAddress(handle)))
-                .boxed()
-                .sorted(Comparator.comparingLong(handle -> Order.getOrderId(orders.getAddress(handle))))
-                .forEach(handle -> {
-                    long order = orders.getAddress(handle);
-                    getSession(Order.getSession(order)).latestIds.addOrder(orders, Order.getOrderId(order), handle);
-                });
+        for (int handle = 1; handle <= orders.getHighestHandle(); handle++) {
+            long order = orders.getAddress(handle);
+            if (Order.getOrderId(order) != Order.getFirstOrderId(order)) {
+                getSession(Order.getSession(order)).latestIds.addOrder(Order.getOrderId(order), handle);
+            }
+        }
+        getSessions().forEach(session -> session.latestIds.sortEntries());
     }
 
     public long getMemberId(long order) {
@@ -325,12 +333,19 @@ public final class MarketState implements AutoCloseable {
     /** Makes an order reachable by cancels. Its first order ID must be the session's highest in that symbol. */
     public void registerOrder(Session session, long bucket, int handle, long order) {
         int listingIndex = Order.getListingIndex(order);
-        if (!session.hasOrderList(listingIndex)) {
-            session.growOrderLists(memory, books.size());
-        }
-        OrderList.append(orders, session.getOrderList(listingIndex), Order.SESSION_LINKS_OFFSET, handle, order);
+        long header = session.hasDenseList(listingIndex)
+                ? session.getDenseList(listingIndex)
+                : findOrAddOrderList(session, listingIndex);
+        OrderList.append(orders, header, Order.SESSION_LINKS_OFFSET, handle, order);
         orderIndex.add(bucket, handle, order);
         session.openOrderCount++;
+    }
+
+    private long findOrAddOrderList(Session session, int listingIndex) {
+        remainingDenseListBytes -= session.growDenseLists(memory, books.size(), remainingDenseListBytes);
+        return session.hasDenseList(listingIndex)
+                ? session.getDenseList(listingIndex)
+                : session.sparseLists.findOrAddList(listingIndex);
     }
 
     /** Reverses {@link #registerOrder} and frees the record, if the order has no open shares. */
@@ -338,9 +353,14 @@ public final class MarketState implements AutoCloseable {
         if (Order.getOpenQuantity(order) > 0) {
             return;
         }
-        OrderList.remove(orders, session.getOrderList(Order.getListingIndex(order)), Order.SESSION_LINKS_OFFSET, order);
+        int listingIndex = Order.getListingIndex(order);
+        if (session.hasDenseList(listingIndex)) {
+            OrderList.remove(orders, session.getDenseList(listingIndex), Order.SESSION_LINKS_OFFSET, order);
+        } else {
+            session.sparseLists.removeOrder(orders, order);
+        }
         orderIndex.remove(bucket, handle, order);
-        session.openOrderCount--;
+        session.latestIds.compactIfDue(--session.openOrderCount);
         freeOrder(handle, order);
     }
 

@@ -159,7 +159,7 @@ public final class MassCanceler {
         while (massCancel.nextListingIndex < massCancel.endListingIndex && session.openOrderCount > 0) {
             int handle = session.getOldestOrder(massCancel.nextListingIndex);
             if (handle == RecordPool.NULL || !massCancel.coversOrderId(state.orders.getAddress(handle))) {
-                massCancel.nextListingIndex++;
+                massCancel.nextListingIndex = session.findNextListingIndex(massCancel.nextListingIndex + 1);
             } else if (massCancel.canceledCount == stepEndCount
                     || massCancel.nextListingIndex == state.auctions.running.listingIndex) {
                 return false;

@@ -215,7 +215,8 @@ public final class Matcher {
         int canceledQuantity = Order.getOpenQuantity(order) - openQuantity;
         long previousOrderId = Order.getOrderId(order);
         Order.setOrderId(order, request.orderId);
-        session.latestIds.addOrder(orders, request.orderId, handle);
+        session.latestIds.addOrder(request.orderId, handle);
+        session.latestIds.compactIfDue(session.openOrderCount);
         Book.recordEvent(book, reports.getTimestampNs());
         if (openQuantity == 0 || (price == Order.getPrice(order) && canceledQuantity >= 0)) {
             queues.reduceOrder(book, order, canceledQuantity);
@@ -372,8 +373,7 @@ public final class Matcher {
 
     /** A replace must use the first ID, because a client relates it to its earlier partial cancels by that ID. */
     private int findTargetByLatestIdOrRefuse(Session session, Request request) {
-        int handle =
-                state.rules.findsLatestOrderIds() ? session.latestIds.findOrder(orders, request.firstOrderId) : NULL;
+        int handle = state.rules.findsLatestOrderIds() ? session.latestIds.findOrder(request.firstOrderId) : NULL;
         if (!isInBook(handle, request)) {
             reports.reportRefused(session, request, ReportType.NOT_OPEN, Reason.NONE);
             return NULL;

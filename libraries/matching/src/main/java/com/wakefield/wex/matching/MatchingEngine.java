@@ -1,11 +1,13 @@
 package com.wakefield.wex.matching;
 
 import com.wakefield.wex.matching.auction.AuctionPricer;
+import com.wakefield.wex.matching.book.LatestIdIndex;
 import com.wakefield.wex.matching.book.Level;
 import com.wakefield.wex.matching.book.Order;
 import com.wakefield.wex.matching.book.OrderExtensions;
 import com.wakefield.wex.matching.book.OrderIndex;
 import com.wakefield.wex.matching.book.PriceTrie;
+import com.wakefield.wex.matching.book.SparseOrderLists;
 import com.wakefield.wex.matching.inquiry.OpenOrderReader;
 import com.wakefield.wex.matching.snapshot.SnapshotCodec;
 import com.wakefield.wex.matching.sweep.SweepMeter;
@@ -53,15 +55,22 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
     }
 
     /**
-     * The native memory of a resting order with attributes in the sparsest book, where each has its own level and trie
+     * The native memory of a replaced order with attributes in the sparsest book, where each has its own level and trie
      * node.
      */
-    public static final int MAX_BYTES_PER_ORDER =
-            Order.BYTES + OrderExtensions.BYTES + OrderIndex.BYTES_PER_ORDER + Level.BYTES + PriceTrie.NODE_BYTES;
+    public static final int MAX_BYTES_PER_ORDER = Order.BYTES
+            + OrderExtensions.BYTES
+            + OrderIndex.BYTES_PER_ORDER
+            + Level.BYTES
+            + PriceTrie.NODE_BYTES
+            + LatestIdIndex.MAX_BYTES_PER_ORDER
+            + SparseOrderLists.MAX_BYTES_PER_ORDER;
 
-    private static final Session UNKNOWN_SESSION = new Session(0);
+    /** The native memory for sessions' arrays with a list per symbol. Further sessions get slower, sparse lists. */
+    public static final long MAX_DENSE_LIST_BYTES = 64 << 20;
 
     private final MarketState state = new MarketState();
+    private final Session unknownSession = state.createSession(0);
     private final List<OrderBook> books = Collections.unmodifiableList(state.books);
     private final Frame entryInput = new Frame();
     private final AuctionPricer auctionPricer = new AuctionPricer(state);
@@ -414,7 +423,7 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
     }
 
     private Session getSessionOrDefault(int session) {
-        return Objects.requireNonNullElse(state.findSession(session), UNKNOWN_SESSION);
+        return Objects.requireNonNullElse(state.findSession(session), unknownSession);
     }
 
     private void checkUsable() {

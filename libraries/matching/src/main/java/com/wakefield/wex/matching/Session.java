@@ -4,6 +4,7 @@ import com.wakefield.wex.matching.book.LatestIdIndex;
 import com.wakefield.wex.matching.book.NativeMemory;
 import com.wakefield.wex.matching.book.OrderList;
 import com.wakefield.wex.matching.book.RecordPool;
+import com.wakefield.wex.matching.book.SparseOrderLists;
 import com.wakefield.wex.matching.sweep.SweepRateLimiter;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.attribute.Attribute;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated state of one session in this partition. */
 public final class Session {
+    public static final int NO_LISTING_INDEX = Integer.MAX_VALUE;
+
     public final int id;
     public int loginNumber;
     public long loginToken;
@@ -59,15 +62,19 @@ public final class Session {
 
     final LatestIdIndex latestIds;
 
-    /** Address of an array of {@link OrderList} headers, by listing index. Each list ascends by first order ID. */
-    private long orderLists;
+    /** Each list of the session's orders in one symbol ascends by first order ID. These are the later symbols'. */
+    final SparseOrderLists sparseLists;
 
-    private int orderListCount;
+    /** Address of an array with the {@link OrderList} headers of the first symbols, by listing index. */
+    private long denseLists;
 
-    public Session(int id) {
+    private int denseListCount;
+
+    Session(int id, LatestIdIndex latestIds, SparseOrderLists sparseLists) {
         this.id = id;
         this.memberId = -id;
-        this.latestIds = new LatestIdIndex(id);
+        this.latestIds = latestIds;
+        this.sparseLists = sparseLists;
     }
 
     /** Returns an empty string until the journal has the name. */
@@ -107,27 +114,45 @@ public final class Session {
 
     /** Returns the handle of the session's oldest order in a symbol, or {@code NULL}. */
     public int getOldestOrder(int listingIndex) {
-        return hasOrderList(listingIndex) ? OrderList.getFirst(getOrderList(listingIndex)) : RecordPool.NULL;
+        return findNextListingIndex(listingIndex) == listingIndex
+                ? OrderList.getFirst(getOrderList(listingIndex))
+                : RecordPool.NULL;
     }
 
-    public boolean hasOrderList(int listingIndex) {
-        return listingIndex < orderListCount;
+    /** Returns the lowest listing index from {@code minIndex} that has a list, or {@link #NO_LISTING_INDEX}. */
+    public int findNextListingIndex(int minIndex) {
+        return hasDenseList(minIndex) ? minIndex : sparseLists.findCeilingIndex(minIndex);
     }
 
+    /** Returns the address of the header of a list that exists. */
     public long getOrderList(int listingIndex) {
-        return orderLists + (long) listingIndex * OrderList.HEADER_BYTES;
+        return hasDenseList(listingIndex) ? getDenseList(listingIndex) : sparseLists.getList(listingIndex);
+    }
+
+    public boolean hasDenseList(int listingIndex) {
+        return listingIndex < denseListCount;
+    }
+
+    public long getDenseList(int listingIndex) {
+        return denseLists + (long) listingIndex * OrderList.HEADER_BYTES;
     }
 
     /**
-     * Extends the lists to {@code symbolCount} symbols. Doubling bounds the abandoned arrays by the size of the last.
+     * Extends the array to {@code symbolCount} symbols, unless that needs over {@code maxBytes}, and returns the bytes
+     * allocated. Doubling bounds the abandoned arrays by the size of the last.
      */
-    void growOrderLists(NativeMemory memory, int symbolCount) {
-        long oldBytes = (long) orderListCount * OrderList.HEADER_BYTES;
-        orderListCount = Math.max(symbolCount, orderListCount * 2);
-        long newBytes = (long) orderListCount * OrderList.HEADER_BYTES;
+    long growDenseLists(NativeMemory memory, int symbolCount, long maxBytes) {
+        long oldBytes = (long) denseListCount * OrderList.HEADER_BYTES;
+        int newCount = Math.max(symbolCount, denseListCount * 2);
+        long newBytes = (long) newCount * OrderList.HEADER_BYTES;
+        if (newBytes > maxBytes) {
+            return 0;
+        }
         long newLists = memory.allocatePacked(newBytes);
-        UnsafeApi.copyMemory(orderLists, newLists, oldBytes);
+        UnsafeApi.copyMemory(denseLists, newLists, oldBytes);
         UnsafeApi.setMemory(newLists + oldBytes, newBytes - oldBytes, (byte) 0);
-        orderLists = newLists;
+        denseLists = newLists;
+        denseListCount = newCount;
+        return newBytes;
     }
 }

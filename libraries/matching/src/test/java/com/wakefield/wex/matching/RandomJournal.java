@@ -42,7 +42,7 @@ import org.agrona.DirectBuffer;
 
 /** Writes a seeded journal. The seed also chooses the book's shape and how often a field is invalid. */
 final class RandomJournal {
-    private static final int LOW_OPEN_ORDER_LIMIT = 20;
+    static final int LOW_OPEN_ORDER_LIMIT = 20;
     private static final int[] SESSIONS = {1, 2, 700, MarketRules.MAX_SESSION};
     private static final int[] BOUNDARY_VALUES = {
         Integer.MIN_VALUE,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.wakefield.wex.checker.reference.RandomBreaks;
 import com.wakefield.wex.checker.reference.ReferenceBook;
 import com.wakefield.wex.checker.reference.ReferenceExchange;
+import com.wakefield.wex.matching.book.OrderList;
 import com.wakefield.wex.matching.prefetch.RequestPrefetcher;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -86,6 +88,22 @@ class ReferenceEquivalenceTest {
                 journal.enableBands();
             }
         });
+    }
+
+    @Property(tries = 5, seed = "20270116", shrinking = ShrinkingMode.OFF)
+    void shouldReportTheSameBytesAsTheReferenceForSessionsWithSparseOrderLists(@ForAll long seed) throws IOException {
+        int idleSymbolCount = 16_384;
+        try (Comparison comparison = new Comparison()) {
+            RandomJournal journal = new RandomJournal(new SplittableRandom(seed), comparison, false);
+            LongStream.range(100, 100 + idleSymbolCount).forEach(new InputWriter(comparison)::listSymbol);
+            long denseSessionCount = MatchingEngine.MAX_DENSE_LIST_BYTES / OrderList.HEADER_BYTES / idleSymbolCount;
+            journal.writeBackgroundOrders((int) denseSessionCount * RandomJournal.LOW_OPEN_ORDER_LIMIT);
+            for (int index = 0; index < INPUT_COUNT; index++) {
+                journal.writeInput();
+            }
+            comparison.restoreFromSnapshot();
+            comparison.compareBooks();
+        }
     }
 
     /** Some breaks are delayed, so that later trades, breaks and auctions precede them. */

@@ -17,11 +17,18 @@ import org.slf4j.LoggerFactory;
 final class MemoryPlan {
     private static final Logger LOG = LoggerFactory.getLogger(MemoryPlan.class);
 
-    /** The heap, compiled code, log caches and socket buffers, and the output log's backlog on a slow disk. */
-    private static final long BASE_BYTES = 550_000_000L + LogSizes.DEFAULTS.outputBacklogLength();
-
     /** A snapshot is taken from a second matcher. */
-    private static final long BYTES_PER_ORDER = 2 * MatchingEngine.MAX_BYTES_PER_ORDER;
+    private static final long MATCHER_COUNT = 2;
+
+    /**
+     * The heap, compiled code, log caches and socket buffers, the output log's backlog on a slow disk, and the
+     * sessions' order lists.
+     */
+    private static final long BASE_BYTES = 550_000_000L
+            + LogSizes.DEFAULTS.outputBacklogLength()
+            + MATCHER_COUNT * MatchingEngine.MAX_DENSE_LIST_BYTES;
+
+    private static final long BYTES_PER_ORDER = MATCHER_COUNT * MatchingEngine.MAX_BYTES_PER_ORDER;
 
     /** On a machine that is smaller than {@link #BASE_BYTES}, the orders may still take one part in this many. */
     private static final int MIN_SHARE_DIVISOR = 8;

@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class MemoryPlanTest {
     @ParameterizedTest
-    @CsvSource({"4096, 5000000", "2048, 1767687", "1024, 223696", "512, 111848"})
+    @CsvSource({"5376, 5000000", "4096, 3624856", "2048, 1092446", "1024, 158275", "512, 79137"})
     void shouldLowerTheTotalOfOpenOrdersToWhatTheMemoryHolds(long memoryMib, int expectedOrderCount) {
         ClusterSettings settings = MemoryPlan.fitSettings(ClusterSettings.DEFAULTS, memoryMib << 20);
 

@@ -1,11 +1,8 @@
 package com.wakefield.wex.matching.book;
 
-import static java.util.Objects.requireNonNull;
-
 import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.attribute.ShortSale;
 import org.agrona.UnsafeApi;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The second records of the orders that have more state than their own record holds. An {@link Order} has no room for a
@@ -34,15 +31,11 @@ public final class OrderExtensions {
     private static final int DISPLAY_QUANTITY_OFFSET = 120;
     private static final int SHORT_SALE_OFFSET = 124;
 
-    private final NativeMemory memory;
-
-    /** Created on first use, because a pool starts with a page. */
-    private @Nullable RecordPool records;
-
+    private final RecordPool records;
     private int count;
 
     public OrderExtensions(NativeMemory memory) {
-        this.memory = memory;
+        records = new RecordPool(memory, BYTES);
     }
 
     /** Returns the address of the attributes of {@code order}, which has an extension. */
@@ -83,9 +76,6 @@ public final class OrderExtensions {
             throw new IllegalArgumentException("attributes have length " + attributes.getLength()
                     + ", expected at most " + Attributes.MAX_ORDER_LENGTH);
         }
-        if (records == null) {
-            records = new RecordPool(memory, BYTES);
-        }
         int handle = records.allocate();
         long extension = records.getAddress(handle);
         UnsafeApi.putInt(extension + HANDLE_OFFSET, handle);
@@ -106,7 +96,7 @@ public final class OrderExtensions {
 
     /** Frees the extension of an order whose own record is about to be freed. */
     public void freeExtension(long order) {
-        requireNonNull(records).free(UnsafeApi.getInt(Order.getExtension(order) + HANDLE_OFFSET));
+        records.free(UnsafeApi.getInt(Order.getExtension(order) + HANDLE_OFFSET));
         count--;
     }
 }

@@ -51,8 +51,8 @@ public final class PriceTrie {
     private int lowestDepth;
 
     public PriceTrie(NativeMemory memory) {
-        nodes = new RecordPool(memory, NODE_BYTES);
-        levels = new RecordPool(memory, Level.BYTES);
+        nodes = RecordPool.createWithNullRecord(memory, NODE_BYTES);
+        levels = RecordPool.createWithNullRecord(memory, Level.BYTES);
     }
 
     /** Returns the address of the level at {@code key}, which must exist. */

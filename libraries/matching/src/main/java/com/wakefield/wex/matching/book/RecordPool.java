@@ -18,8 +18,13 @@ public class RecordPool extends PagedArray {
 
     public RecordPool(NativeMemory memory, int recordBytes) {
         super(memory, recordBytes);
-        // Branch-free code computes the address of NULL.
-        extendTo(NULL);
+    }
+
+    /** Creates a pool in which {@link #NULL} has an address from the start, which branch-free code computes. */
+    public static RecordPool createWithNullRecord(NativeMemory memory, int recordBytes) {
+        RecordPool pool = new RecordPool(memory, recordBytes);
+        pool.extendTo(NULL);
+        return pool;
     }
 
     /** Returns the handle of an uninitialized record. */

@@ -83,7 +83,7 @@ public final class RequestPrefetcher {
         for (int index = 0; index < requestCount; index++) {
             Request request = requests[index];
             Session session = state.findSession(request.session);
-            if (session != null && request.isListed() && session.hasOrderList(request.listingIndex)) {
+            if (session != null && request.isListed() && session.hasDenseList(request.listingIndex)) {
                 loadedSum += session.lastReportSequence + session.id;
                 int enterBit = request.getEnterBit();
                 enterIndexes[enterCount] = index;
@@ -111,7 +111,7 @@ public final class RequestPrefetcher {
             long side = Book.getSide(book, request.side);
             levels.addLevel(side, BookSide.toKey(side, request.price), OrderList.LAST_OFFSET);
             loads.addOrderLink(
-                    state.getSession(request.session).getOrderList(request.listingIndex) + OrderList.LAST_OFFSET);
+                    state.getSession(request.session).getDenseList(request.listingIndex) + OrderList.LAST_OFFSET);
             loads.addAddress(request.bucket);
         }
     }

@@ -75,7 +75,9 @@ final class OrdersSection implements SnapshotSection {
         output.writeLong(session.highestOrderId);
         output.writeLong(session.lastReportSequence);
         output.writeInt(session.openOrderCount);
-        for (int listingIndex = 0; session.hasOrderList(listingIndex); listingIndex++) {
+        for (int listingIndex = session.findNextListingIndex(0);
+                listingIndex != Session.NO_LISTING_INDEX;
+                listingIndex = session.findNextListingIndex(listingIndex + 1)) {
             int handle = session.getOldestOrder(listingIndex);
             while (handle != NULL) {
                 long order = state.orders.getAddress(handle);
