@@ -41,8 +41,7 @@ Random journals rarely tie, so `AuctionPriceTest` compares 5,000 books of seven 
 The wrong guess was that reading levels is too cheap to need steps: with 2 million orders on about 1.2 million levels, that one input took **298 ms**. The pricing now counts as one action
 per four levels. A snapshot stores only how many were read, and the pricer reads them again, because the book is frozen.
 
-Two reads remain bounded only by the limits of open orders. Deciding whether a collar leaves the book crossed can walk the newest on-open orders of one level.
-A publisher prices a collecting book whole, whenever it publishes it; replicas never compute an imbalance.
+[auction-bounds.md](auction-bounds.md) and [auction-screening.md](auction-screening.md) have the actions that version 5 of the rules adds.
 
 ## Time
 

@@ -20,8 +20,7 @@ A plain enter used to test two bit sets, for restricted and for collecting books
 **Rule 201** costs a trade one comparison with a price that is 0 while the rule is off. A restricted book sets the same bit. The matcher counts the triggering trades instead of
 keeping a flag, because otherwise one broken trade at $0.01 would still restrict short sales for two days.
 
-**Differences from the plan that remain,** from hand-computed cases on a running cluster. The mean leaves out the auction that precedes it: an opening at $10.00 and one trade at $10.40 give a reference of $10.40, not $10.20.
-A break with no round lot in the mean takes the last price, which can be an odd lot's: five one-share trades at $10.49 and the break of one gave $10.49. That needs an operator, and stays within the previous bands.
+Two further differences from the plan became [bug 940](bugs/940-band-mean-differs-from-plan.md).
 
 The property test found that the matcher chose between `PRICE_BAND` and `PRICE_COLLAR` after the order's trades had moved the collar.
 The simulator found that `wex check` missed the end of a timer input, which had never been an event before.

@@ -76,7 +76,7 @@ test=matching.OrderExtensionTest#shouldRestoreAttributesTheLatestOrderIdAndMembe
 # Auctions
 test=matching.auction.AuctionRulesTest#shouldNotTradeAnOrderThatAMassCancelHasYetToRemove \
   define_mutation auction-with-covered-orders AuctionRunner \
-  'massCanceler.removeCoveredOrders(book.getListingIndex(), stepSize)' '0'
+  'coveredOrders.removeOrders(book, maxCount)' '0'
 test=matching.auction.AuctionRulesTest#shouldKeepTheFillsOfASequencedAuctionWhileOtherSymbolsTrade \
   define_mutation cancel-inside-an-auction RequestQueue \
   '} else if (isAuctionRunning(request)) {' '} else if (false) {'
@@ -85,10 +85,16 @@ test=matching.auction.AuctionRulesTest#shouldKeepTheFillsOfASequencedAuctionWhil
   'massCancel.nextListingIndex == state.auctions.running.listingIndex' 'false'
 test=matching.auction.AuctionRulesTest#shouldDoubleTheCollarAfterEachExtension \
   define_mutation open-a-crossed-book AuctionRunner \
-  'pricer.leavesBookCrossed()' 'false'
+  'pricer.leavesOrdersCrossed(book)' 'false'
 test=matching.auction.AuctionRulesTest#shouldChooseTheHighestPriceWithABuySurplus \
   define_mutation lowest-price-with-a-buy-surplus AuctionPricer \
   'Math.max(highestWithBuySurplus, price)' 'highestWithBuySurplus == NO_PRICE ? price : highestWithBuySurplus'
+test=matching.auction.AuctionFloodTest#shouldEndAnAuctionAndAnswerAllCancelsHoweverManyArriveBetweenItsSteps \
+  define_mutation let-cancels-outpace-an-auction RequestQueue \
+  'auctions.continueForWaitingRequest(AuctionRules.ACTIONS_PER_DEFERRED_CANCEL);' ''
+test=matching.auction.AuctionScreeningTest#shouldCancelOnCloseShortSalesInsteadOfTradingThemAtOrBelowTheBid \
+  define_mutation auction-without-screening AuctionRunner \
+  'screener.isNeeded(book)' 'false'
 
 # Trade breaks
 test=matching.trade.TradeBreakTest#shouldMoveTheCollarBackToTheLastUnbrokenTrade \

@@ -63,18 +63,19 @@ final class MarketControl {
             MarketState state,
             Matcher matcher,
             MassCanceler massCanceler,
-            OperatorCanceler operatorCanceler,
+            StatusControl statuses,
+            AuctionRunner auctions,
             ReportWriter reports,
             BookEventPublisher bookEvents) {
         this.state = state;
         this.massCanceler = massCanceler;
-        this.operatorCanceler = operatorCanceler;
+        this.statuses = statuses;
+        this.auctions = auctions;
         this.reports = reports;
-        statuses = new StatusControl(state, reports, bookEvents);
+        operatorCanceler = new OperatorCanceler(state, matcher, massCanceler);
         bands = new BandControl(state, matcher, statuses, reports, bookEvents);
         shortSales = new ShortSaleControl(state, reports, bookEvents);
         tradeBreaker = new TradeBreaker(state, bands, shortSales, reports, bookEvents);
-        auctions = new AuctionRunner(state, matcher, massCanceler, statuses, bookEvents);
     }
 
     void applyInput(Frame input) {
@@ -99,6 +100,7 @@ final class MarketControl {
             case PreOpenInputDecoder.TEMPLATE_ID -> statuses.openMarket(true);
             case AuctionStepInputDecoder.TEMPLATE_ID -> {
                 auctions.runStep();
+                expireOrdersIfDue();
                 bands.runStep();
             }
             case TimerInputDecoder.TEMPLATE_ID -> {
@@ -112,7 +114,7 @@ final class MarketControl {
                                 .symbol()))
                         .ifPresent(shortSales::continueFromPreviousDay);
             case AuctionRulesInputDecoder.TEMPLATE_ID ->
-                state.auctions.rules = AuctionRules.decode(input.decode(new AuctionRulesInputDecoder()));
+                onAuctionRules(AuctionRules.decode(input.decode(new AuctionRulesInputDecoder())));
             case KillSwitchInputDecoder.TEMPLATE_ID -> onKillSwitch(input.decode(new KillSwitchInputDecoder()));
             case OperatorCancelInputDecoder.TEMPLATE_ID ->
                 operatorCanceler.applyCancel(input.decode(new OperatorCancelInputDecoder()));
@@ -180,6 +182,9 @@ final class MarketControl {
         if (!previousRules.requiresSessionRules()) {
             cancelBlockedOrders(state.getSessions());
         }
+        if (previousRules.concealsHiddenShares() != state.rules.concealsHiddenShares()) {
+            state.books.forEach(statuses::recordImbalanceEvent);
+        }
     }
 
     /** A snapshot of format 2 has no login history, so every replica starts that anew here. */
@@ -199,7 +204,16 @@ final class MarketControl {
         if (book != null) {
             book.setReferencePrice(input.referencePrice());
             bands.onReferencePriceChanged(book);
-            shortSales.restartTest(book);
+            shortSales.onReferencePriceChanged(book);
+            statuses.recordImbalanceEvent(book);
+        }
+    }
+
+    private void onAuctionRules(AuctionRules rules) {
+        boolean changesCollar = rules.collarBasisPoints() != state.auctions.rules.collarBasisPoints();
+        state.auctions.rules = rules;
+        if (changesCollar) {
+            state.books.forEach(statuses::recordImbalanceEvent);
         }
     }
 
@@ -259,7 +273,14 @@ final class MarketControl {
             statuses.openMarket(false);
         } else if (!state.isMarketClosed) {
             statuses.closeMarket();
-            auctions.expireOrdersIfDue();
+            expireOrdersIfDue();
+        }
+    }
+
+    private void expireOrdersIfDue() {
+        if (state.auctions.isExpiryDue()) {
+            state.auctions.isClosing = false;
+            massCanceler.cancelOpenOrders(state.getSessions(), Reason.MARKET_CLOSED);
         }
     }
 

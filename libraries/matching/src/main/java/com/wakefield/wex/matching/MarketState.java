@@ -66,6 +66,9 @@ public final class MarketState implements AutoCloseable {
      */
     final BitSet restrictedBooks = new BitSet();
 
+    /** The sessions that have a limit on an order's notional value. */
+    public final BitSet notionalLimitSessions = new BitSet();
+
     /** The sessions whose current login has cancel on disconnect. */
     final BitSet cancelOnDisconnectSessions = new BitSet();
 
@@ -164,6 +167,7 @@ public final class MarketState implements AutoCloseable {
         if (sessionRules != null) {
             session.memberId = sessionRules.memberId();
             session.selfTradeFlags = sessionRules.selfTradePrevention().value();
+            notionalLimitSessions.set(session.id, sessionRules.maxOrderNotional() != 0);
             session.isRestricted = sessionRules.maxOrderQuantity() != 0
                     || sessionRules.maxOrderNotional() != 0
                     || blockedMemberIds.contains(sessionRules.memberId());
@@ -223,13 +227,14 @@ public final class MarketState implements AutoCloseable {
     public void addUnfinishedMassCancel(MassCancel massCancel) {
         Session session = getSession(massCancel.session);
         session.massCancels.add(massCancel);
+        auctions.coveredOrderSessions.set(session.id);
         if (session.massCancels.size() == 1 || !rules.hasImmediateMassCancels()) {
             cancelingSessions.add(session);
         }
     }
 
     /** Returns whether a resting order may be covered by a mass cancel, and so must not trade. */
-    boolean hasCoveredOrders() {
+    public boolean hasCoveredOrders() {
         return !cancelingSessions.isEmpty() && rules.hasImmediateMassCancels();
     }
 
@@ -308,11 +313,6 @@ public final class MarketState implements AutoCloseable {
 
     public long getLastMatchId() {
         return MarketRules.composeExchangeId(partition, matchCount);
-    }
-
-    /** Returns a bound above the ID of every session. */
-    int getSessionIdLimit() {
-        return sessions.length;
     }
 
     /** Moves exchange order IDs and match IDs past those that lost entries can have used until {@code timestampNs}. */

@@ -1,5 +1,6 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.matching.auction.AuctionRunner;
 import com.wakefield.wex.matching.book.RecordPool;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.Symbols;
@@ -14,14 +15,16 @@ import org.jspecify.annotations.Nullable;
 public final class MassCanceler {
     private final MarketState state;
     private final Matcher matcher;
+    private final AuctionRunner auctions;
     private final ReportWriter reports;
 
     /** Reused until a mass cancel outlasts its first step, so the others allocate nothing. */
     private MassCancel spare = new MassCancel();
 
-    MassCanceler(MarketState state, Matcher matcher, ReportWriter reports) {
+    MassCanceler(MarketState state, Matcher matcher, AuctionRunner auctions, ReportWriter reports) {
         this.state = state;
         this.matcher = matcher;
+        this.auctions = auctions;
         this.reports = reports;
     }
 
@@ -43,7 +46,8 @@ public final class MassCanceler {
         }
         state.addUnfinishedMassCancel(spare);
         spare = new MassCancel();
-        // This bounds the queue: it grows only while the orders of its oldest entry fall by a whole step.
+        // This bounds the queue: it grows only while the orders of its oldest entry, or the actions
+        // of the auction that holds it up, fall by a whole step.
         if (session.massCancels.size() > 1 && state.rules.hasImmediateMassCancels()) {
             continueOldestMassCancel(session);
         }
@@ -53,7 +57,7 @@ public final class MassCanceler {
      * Cancels the open orders of {@code sessions} on the exchange's initiative. Only the first session that has any
      * runs a step now, which bounds the work of this input.
      */
-    public void cancelOpenOrders(List<Session> sessions, Reason reason) {
+    void cancelOpenOrders(List<Session> sessions, Reason reason) {
         cancelOpenOrders(sessions, null, reason);
     }
 
@@ -108,29 +112,6 @@ public final class MassCanceler {
         }
     }
 
-    /** Removes up to {@code maxCount} covered orders of one symbol, by session, and returns their number. */
-    public int removeCoveredOrders(int listingIndex, int maxCount) {
-        int count = 0;
-        for (int id = 0; state.hasCoveredOrders() && id < state.getSessionIdLimit(); id++) {
-            Session session = state.findSession(id);
-            while (count < maxCount && session != null && removeOldestIfCovered(session, listingIndex)) {
-                count++;
-            }
-        }
-        return count;
-    }
-
-    /** A mass cancel covers the orders up to an ID, so the covered ones start the session's list. */
-    private boolean removeOldestIfCovered(Session session, int listingIndex) {
-        int handle = session.massCancels.size() == 0 ? RecordPool.NULL : session.getOldestOrder(listingIndex);
-        MassCancel massCancel =
-                handle == RecordPool.NULL ? null : state.findCoveringMassCancel(state.orders.getAddress(handle));
-        if (massCancel != null) {
-            matcher.cancelCoveredOrder(handle, massCancel);
-        }
-        return massCancel != null;
-    }
-
     private static long getMaxCoveredOrderId(Session session, Request request) {
         long earlierLoginsMark = request.firstLoginNumber == 0
                 ? 0
@@ -145,9 +126,12 @@ public final class MassCanceler {
 
     /** Returns whether this step finished the oldest mass cancel of {@code session}. */
     private boolean continueOldestMassCancel(Session session) {
-        boolean isFinished = runStep(session.massCancels.getOldest());
+        MassCancel oldest = session.massCancels.getOldest();
+        boolean isFinished = runStep(oldest);
         if (isFinished) {
             session.massCancels.removeOldest();
+        } else if (oldest.nextListingIndex == state.auctions.running.listingIndex) {
+            auctions.continueForWaitingRequest(MarketRules.MASS_CANCEL_STEP_SIZE);
         }
         return isFinished;
     }

@@ -149,7 +149,7 @@ public final class Matcher {
     }
 
     /** Removes a resting order on behalf of {@code massCancel}, which covers it. */
-    void cancelCoveredOrder(int handle, MassCancel massCancel) {
+    public void cancelCoveredOrder(int handle, MassCancel massCancel) {
         cancelRestingOrder(
                 state.bookTable.getAddress(Order.getListingIndex(orders.getAddress(handle))),
                 handle,
@@ -187,7 +187,7 @@ public final class Matcher {
             reports.reportRefused(session, request, ReportType.NOT_OPEN, Reason.NONE);
             return;
         }
-        Reason reason = protections.checkSession(session, request);
+        Reason reason = protections.checkSession(session, request, order);
         if (reason != Reason.NONE) {
             reports.reportRefused(session, request, ReportType.REJECTED, reason);
             return;
@@ -241,7 +241,7 @@ public final class Matcher {
         if (state.isAtOpenOrderLimit(session) && request.mayRest()) {
             return Reason.OPEN_ORDER_LIMIT;
         }
-        return protections.checkSession(session, request);
+        return protections.checkSession(session, request, ReportWriter.NO_ORDER);
     }
 
     /** Returns false if it has refused the enter or replace. */
@@ -318,7 +318,7 @@ public final class Matcher {
             Reason limitReason =
                     limitKey < ownKey ? protections.getLimitReason(request, oppositeSide, limitKey) : Reason.NONE;
             matchOrder(session, request, book, order, limitKey);
-            reason = getBestKey(request, oppositeSide) <= ownKey ? limitReason : Reason.UNFILLED_REMAINDER;
+            reason = protections.isStoppedAt(request, oppositeSide, limitKey) ? limitReason : Reason.UNFILLED_REMAINDER;
         }
         if (Order.getOpenQuantity(order) > 0) {
             cancelIncomingOrder(session, book, order, request.price, reason);
@@ -394,6 +394,7 @@ public final class Matcher {
         int price = request.price;
         long oppositeSide = Book.getOppositeSide(book, Order.getSide(incoming));
         int visitedCount = 0;
+        long initialIdCount = state.exchangeOrderCount;
         while (getBestKey(request, oppositeSide) <= limitKey && Order.getOpenQuantity(incoming) > 0) {
             if (visitedCount == state.rules.maxSweepOrders()) {
                 cancelIncomingOrder(session, book, incoming, price, Reason.SWEEP_LIMIT);
@@ -419,6 +420,8 @@ public final class Matcher {
             }
         }
         meter.recordPass(visitedCount);
+        // Within a sweep, only a renewed slice takes an exchange order ID.
+        meter.recordRenewals((int) (state.exchangeOrderCount - initialIdCount));
     }
 
     /** Such a book is also restricted. */

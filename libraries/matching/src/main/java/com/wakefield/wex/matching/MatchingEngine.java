@@ -1,6 +1,7 @@
 package com.wakefield.wex.matching;
 
 import com.wakefield.wex.matching.auction.AuctionPricer;
+import com.wakefield.wex.matching.auction.AuctionRunner;
 import com.wakefield.wex.matching.book.LatestIdIndex;
 import com.wakefield.wex.matching.book.Level;
 import com.wakefield.wex.matching.book.Order;
@@ -91,10 +92,11 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
         this.reports = reports;
         SweepMeter sweepMeter = new SweepMeter(state, reports);
         Matcher matcher = new Matcher(state, reports, bookEvents, sweepMeter);
-        MassCanceler massCanceler = new MassCanceler(state, matcher, reports);
-        control = new MarketControl(
-                state, matcher, massCanceler, new OperatorCanceler(state, matcher, massCanceler), reports, bookEvents);
-        requests = new RequestQueue(state, matcher, massCanceler, sweepMeter, reports);
+        StatusControl statuses = new StatusControl(state, reports, bookEvents);
+        AuctionRunner auctions = new AuctionRunner(state, matcher, statuses, bookEvents);
+        MassCanceler massCanceler = new MassCanceler(state, matcher, auctions, reports);
+        control = new MarketControl(state, matcher, massCanceler, statuses, auctions, reports, bookEvents);
+        requests = new RequestQueue(state, matcher, massCanceler, auctions, sweepMeter, reports);
     }
 
     /** Creates an engine that passes its reports on in batches, each of which is valid during the call. */

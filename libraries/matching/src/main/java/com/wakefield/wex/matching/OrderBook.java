@@ -10,7 +10,9 @@ import com.wakefield.wex.matching.book.OrderQueue;
 import com.wakefield.wex.matching.book.PriceLevels;
 import com.wakefield.wex.matching.volatility.PriceBands;
 import com.wakefield.wex.matching.volatility.ShortSaleRestriction;
+import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.auction.HaltReason;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.trade.TradeBreak;
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * may be halfway through a sweep or a replace.
  */
 public final class OrderBook {
+    private static final int BASIS_POINTS_PER_UNIT = 10_000;
+
     public final PendingAuction pendingAuction = new PendingAuction();
     public final ShortSaleRestriction shortSales = new ShortSaleRestriction();
     public MarketStatus status = MarketStatus.OPEN;
@@ -101,6 +105,34 @@ public final class OrderBook {
         return getLastTradeNumber() <= referenceTradeCount ? referencePrice : lastTradePrice;
     }
 
+    /** Returns whether {@link #getLastOrReferencePrice} is the price of an odd lot. */
+    public boolean isLastPriceOfOddLot() {
+        return getLastTradeNumber() > referenceTradeCount && !isRoundLot(lastTradeQuantity);
+    }
+
+    public boolean isRoundLot(long quantity) {
+        return quantity >= MarketRules.computeRoundLot(referencePrice);
+    }
+
+    /** Returns the highest price that the price collar allows a buy, or the lowest that it allows a sell. */
+    public int getCollarPrice(short side) {
+        if (collarBasisPoints == 0) {
+            return side == Request.BUY ? Prices.MAX_PRICE : 0;
+        }
+        long center = getLastOrReferencePrice();
+        long width = center * collarBasisPoints / BASIS_POINTS_PER_UNIT;
+        if (side == Request.BUY) {
+            return (int) Math.min(Prices.MAX_PRICE, center + width);
+        }
+        // Rounds up to the tick, because BookSide.toKey rounds down.
+        return roundUpToTick((int) Math.max(0, center - width));
+    }
+
+    /** Returns whether there is a displayed bid of at least {@code price}. */
+    public boolean isAtOrBelowBestBid(int price) {
+        return BookSide.isCrossedBy(Book.getSide(book, Request.BUY), roundUpToTick(price));
+    }
+
     /** Returns whether the symbol stays closed and refuses orders, whatever the status of the market. */
     public boolean isDelisted() {
         return isDelisted;
@@ -118,6 +150,11 @@ public final class OrderBook {
     /** Returns whether an auction has been sequenced but not wholly reported. No feed may show the book meanwhile. */
     public boolean isAuctionRunning() {
         return runningAuction.listingIndex == listingIndex;
+    }
+
+    /** Returns whether the feeds show an imbalance with the book. */
+    public boolean hasImbalance() {
+        return !isAuctionRunning() && (status.isCollecting() || (status == MarketStatus.OPEN && hasOnCloseOrders()));
     }
 
     public boolean hasUndisplayedQueues() {
@@ -277,6 +314,10 @@ public final class OrderBook {
 
     private long getLastTradeNumber() {
         return tradeCount == lastBrokenNumber ? lastUnbrokenNumber : tradeCount;
+    }
+
+    private static int roundUpToTick(int price) {
+        return price < Prices.UNITS_PER_DOLLAR ? price : price + Math.floorMod(-price, Prices.UNITS_PER_CENT);
     }
 
     /** Makes the book read as empty, so that a view that outlives its engine does not read freed memory. */

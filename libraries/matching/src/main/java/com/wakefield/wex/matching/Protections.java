@@ -1,14 +1,14 @@
 package com.wakefield.wex.matching;
 
-import com.wakefield.wex.matching.book.Book;
 import com.wakefield.wex.matching.book.BookSide;
+import com.wakefield.wex.matching.book.Order;
+import com.wakefield.wex.matching.book.OrderQueue;
 import com.wakefield.wex.matching.book.PriceTrie;
 import com.wakefield.wex.matching.sweep.LevelScanner;
 import com.wakefield.wex.matching.sweep.SweepMeter;
 import com.wakefield.wex.matching.sweep.SweepPreview;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.OrderFlags;
-import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.control.SessionRules;
 import java.util.Objects;
@@ -18,8 +18,6 @@ import java.util.Objects;
  * reason to refuse the request, or {@link Reason#NONE}, and changes no order.
  */
 final class Protections {
-    private static final int BASIS_POINTS_PER_UNIT = 10_000;
-
     private final MarketState state;
     private final LevelScanner levelScanner;
     private final SweepPreview preview;
@@ -32,12 +30,12 @@ final class Protections {
         levelScanner = new LevelScanner(state);
     }
 
-    /** Checks an enter or replace against the rules of its session. */
-    Reason checkSession(Session session, Request request) {
+    /** Checks an enter or replace against the rules of its session. For an enter, {@code order} is {@code NO_ORDER}. */
+    Reason checkSession(Session session, Request request, long order) {
         if (session.rules == null && state.rules.requiresSessionRules()) {
             return Reason.SESSION_RULES_MISSING;
         }
-        return session.isRestricted ? checkMember(session, request) : Reason.NONE;
+        return session.isRestricted ? checkMember(session, request, order) : Reason.NONE;
     }
 
     /** Checks an enter that waits for an auction. */
@@ -60,7 +58,7 @@ final class Protections {
         if (book.status == MarketStatus.CLOSED || book.status == MarketStatus.HALTED) {
             return book.status == MarketStatus.CLOSED ? Reason.MARKET_CLOSED : Reason.HALTED;
         }
-        if (book.collarBasisPoints != 0 && isThrough(request.price, side, getCollarPrice(book, side))) {
+        if (isThrough(request.price, side, book.getCollarPrice(side))) {
             return Reason.PRICE_COLLAR;
         }
         boolean isThroughBand = book.getUpperBand() != 0 && isThrough(request.price, side, getBand(book, side));
@@ -69,8 +67,7 @@ final class Protections {
         }
         boolean failsPriceTest = isShortSale
                 && book.shortSales.isInEffect()
-                && (request.price == 0
-                        || BookSide.isCrossedBy(Book.getSide(book.getAddress(), Request.BUY), request.price));
+                && (request.price == 0 || book.isAtOrBelowBestBid(request.price));
         return failsPriceTest ? Reason.SHORT_SALE_PRICE : Reason.NONE;
     }
 
@@ -110,7 +107,7 @@ final class Protections {
         OrderBook book = getBook(request);
         return book.collarBasisPoints == 0
                 ? PriceTrie.MAX_KEY
-                : BookSide.toKey(oppositeSide, getCollarPrice(book, request.side));
+                : BookSide.toKey(oppositeSide, book.getCollarPrice(request.side));
     }
 
     /** Returns whether {@link #checkFillOrKill} would read any level, and the debts apply to that. */
@@ -154,11 +151,18 @@ final class Protections {
         if (preview.exceedsMaxCount || preview.hasMetOwnOrder) {
             return preview.exceedsMaxCount ? Reason.SWEEP_LIMIT : Reason.SELF_TRADE;
         }
+        return isStoppedAt(request, oppositeSide, limitKey)
+                ? getLimitReason(request, oppositeSide, limitKey)
+                : Reason.UNFILLED_REMAINDER;
+    }
+
+    /** Returns whether the enter's own limit accepts an order beyond {@code limitKey} that its sender may know of. */
+    boolean isStoppedAt(Request request, long oppositeSide, int limitKey) {
         int ownKey = request.getLimitKey(oppositeSide);
-        boolean isStopped = limitKey < ownKey
+        return limitKey < ownKey
                 && (state.levels.findNextKey(oppositeSide, limitKey) <= ownKey
-                        || state.levels.findNextKey(request.hiddenSide, limitKey) <= ownKey);
-        return isStopped ? getLimitReason(request, oppositeSide, limitKey) : Reason.UNFILLED_REMAINDER;
+                        || (!state.rules.concealsHiddenShares()
+                                && state.levels.findNextKey(request.hiddenSide, limitKey) <= ownKey));
     }
 
     /** Reads the totals of the levels, which hold all shares of {@code oppositeSide}, instead of the orders. */
@@ -190,7 +194,7 @@ final class Protections {
                 : 0;
     }
 
-    private Reason checkMember(Session session, Request request) {
+    private Reason checkMember(Session session, Request request, long order) {
         if (state.blockedMemberIds.contains(session.memberId)) {
             return Reason.KILL_SWITCH;
         }
@@ -198,8 +202,17 @@ final class Protections {
         if (exceedsLimit(request.quantity, rules.maxOrderQuantity())) {
             return Reason.QUANTITY_LIMIT;
         }
-        long price = request.price == 0 ? getBook(request).getLastOrReferencePrice() : request.price;
+        long price = request.price == 0 || (state.rules.valuesWaitingSells() && isWaitingSell(request, order))
+                ? Math.max(request.price, getBook(request).getLastOrReferencePrice())
+                : request.price;
         return exceedsLimit(price * request.quantity, rules.maxOrderNotional()) ? Reason.NOTIONAL_LIMIT : Reason.NONE;
+    }
+
+    private boolean isWaitingSell(Request request, long order) {
+        boolean isEnter = order == ReportWriter.NO_ORDER;
+        OrderQueue queue = isEnter ? OrderQueue.select(request.timeInForce, false) : Order.getQueue(order);
+        return (isEnter ? request.side : Order.getSide(order)) == Request.SELL
+                && (!queue.getLimitQueue().isDayLimit() || state.auctions.collectingBooks.get(request.listingIndex));
     }
 
     private static boolean isThrough(int price, short side, int limitPrice) {
@@ -212,18 +225,6 @@ final class Protections {
 
     private OrderBook getBook(Request request) {
         return state.books.get(request.listingIndex);
-    }
-
-    /** Returns the highest price that the collar allows a buy, or the lowest that it allows a sell. */
-    private static int getCollarPrice(OrderBook book, short side) {
-        long center = book.getLastOrReferencePrice();
-        long width = center * book.collarBasisPoints / BASIS_POINTS_PER_UNIT;
-        if (side == Request.BUY) {
-            return (int) Math.min(Prices.MAX_PRICE, center + width);
-        }
-        // Rounds up to the tick, because BookSide.toKey rounds down.
-        int price = (int) Math.max(0, center - width);
-        return price < Prices.UNITS_PER_DOLLAR ? price : price + Math.floorMod(-price, Prices.UNITS_PER_CENT);
     }
 
     private static boolean exceedsLimit(long value, long limit) {

@@ -1,5 +1,6 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.matching.auction.AuctionRunner;
 import com.wakefield.wex.matching.book.BookTable;
 import com.wakefield.wex.matching.book.OrderIndex;
 import com.wakefield.wex.matching.prefetch.RequestPrefetcher;
@@ -10,6 +11,7 @@ import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.attribute.AttributeDecoder;
+import com.wakefield.wex.protocol.auction.AuctionRules;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.Reason;
@@ -32,6 +34,7 @@ public final class RequestQueue {
     private final MarketState state;
     private final Matcher matcher;
     private final MassCanceler massCanceler;
+    private final AuctionRunner auctions;
     private final SweepMeter sweepMeter;
     private final ReportWriter reports;
     private final RequestPrefetcher prefetcher;
@@ -41,11 +44,13 @@ public final class RequestQueue {
             MarketState state,
             Matcher matcher,
             MassCanceler massCanceler,
+            AuctionRunner auctions,
             SweepMeter sweepMeter,
             ReportWriter reports) {
         this.state = state;
         this.matcher = matcher;
         this.massCanceler = massCanceler;
+        this.auctions = auctions;
         this.sweepMeter = sweepMeter;
         this.reports = reports;
         prefetcher = new RequestPrefetcher(state);
@@ -134,11 +139,16 @@ public final class RequestQueue {
         } else if (!request.isListed()) {
             reports.reportRefused(session, request, ReportType.REJECTED, Reason.UNKNOWN_SYMBOL);
         } else if (isAuctionRunning(request)) {
-            state.auctions.running.deferredCancels.add(request);
-            reports.beginAnswer(0, 0);
+            deferCancel(request);
         } else {
             matcher.cancelOrder(session, request);
         }
+    }
+
+    private void deferCancel(Request request) {
+        state.auctions.running.deferredCancels.add(request);
+        reports.beginAnswer(0, 0);
+        auctions.continueForWaitingRequest(AuctionRules.ACTIONS_PER_DEFERRED_CANCEL);
     }
 
     private void applyMassCancel(Session session, Request request) {

@@ -55,7 +55,7 @@ public final class StatusControl {
             haltMarket(isHalted, reason, delayMs);
         } else if (book != null) {
             if (book.isHalted && !book.isDelisted && delayMs > 0) {
-                auctions.scheduleReopening(book, book.ownHaltReason, delayMs, true);
+                auctions.scheduleReopening(book, book.ownHaltReason, delayMs);
             }
             book.isHalted = isHalted;
             book.ownHaltReason = reason;
@@ -80,6 +80,15 @@ public final class StatusControl {
         }
     }
 
+    /**
+     * Call this after a change, other than of its orders, of anything that the imbalance of {@code book} depends on.
+     */
+    public void recordImbalanceEvent(OrderBook book) {
+        if (book.hasImbalance() && state.rules.hasImbalanceEvents()) {
+            Book.recordEvent(book.getAddress(), reports.getTimestampNs());
+        }
+    }
+
     void recordStatusEvent(OrderBook book, long symbolSequence) {
         Book.setLastEvent(book.getAddress(), symbolSequence, reports.getTimestampNs());
         bookEvents.publishStatus(book);
@@ -89,7 +98,7 @@ public final class StatusControl {
         MarketStatus previousStatus = state.getMarketStatus();
         for (OrderBook book : state.books) {
             if (state.isMarketHalted && !book.isHalted && !book.isDelisted && delayMs > 0) {
-                auctions.scheduleReopening(book, state.marketHaltReason, delayMs, false);
+                auctions.scheduleMarketReopening(book, state.marketHaltReason, delayMs, state.rules);
             }
         }
         state.isMarketHalted = isHalted;

@@ -8,6 +8,7 @@ import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
+import com.wakefield.wex.protocol.codec.OrderType;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.RequestEncoder;
@@ -78,6 +79,16 @@ public abstract class EngineFixture {
 
     public List<String> enterOrder(
             Side side, long orderId, int quantity, String price, TimeInForce timeInForce, Attributes attributes) {
+        return enterOrder(side, orderId, quantity, Prices.parse(price), timeInForce, attributes);
+    }
+
+    public List<String> enterMarketOrder(
+            Side side, long orderId, int quantity, TimeInForce timeInForce, Attributes attributes) {
+        return enterOrder(side, orderId, quantity, 0, timeInForce, attributes);
+    }
+
+    private List<String> enterOrder(
+            Side side, long orderId, int quantity, int price, TimeInForce timeInForce, Attributes attributes) {
         OrderInputEncoder input = new OrderInputEncoder();
         DirectBuffer frame = Requests.allocateInput(input);
         input.session(side == Side.BUY ? BUYER : SELLER)
@@ -88,7 +99,8 @@ public abstract class EngineFixture {
                 .orderId(orderId)
                 .side(side)
                 .quantity(quantity)
-                .price(Prices.parse(price))
+                .orderType(price == 0 ? OrderType.MARKET : OrderType.LIMIT)
+                .price(price)
                 .timeInForce(timeInForce);
         attributes.setAsPayload(input);
         return sendInput(frame);

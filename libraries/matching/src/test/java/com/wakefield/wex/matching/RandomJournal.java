@@ -76,6 +76,7 @@ final class RandomJournal {
     private boolean hasAuctions;
     private boolean hasBands;
     private int hiddenInterval;
+    private int auctionRulesVersion = MarketRules.VERSION;
     private long timerNs;
     private final Map<Integer, Integer> loginNumbers = new HashMap<>();
     private final List<Target> targets = new ArrayList<>();
@@ -125,6 +126,12 @@ final class RandomJournal {
         for (long symbol = 1; symbol <= symbolCount; symbol += 2) {
             inputs.send(ControlInputs.encodeSymbolRules(symbol, middlePrice, 0));
         }
+    }
+
+    /** Call this after {@link #enableAuctions}, and never lower the version after an order. */
+    void setRulesVersion(int version) {
+        auctionRulesVersion = version;
+        inputs.send(ControlInputs.encodePartitionRules(drawPartitionRules()));
     }
 
     /** Call this after {@link #enableAuctions}. */
@@ -261,7 +268,7 @@ final class RandomJournal {
 
     private PartitionRules drawPartitionRules() {
         return new PartitionRules(
-                hasAuctions ? MarketRules.VERSION : chooseValue(2, MarketRules.VERSION, MarketRules.VERSION),
+                hasAuctions ? auctionRulesVersion : chooseValue(2, MarketRules.VERSION, MarketRules.VERSION),
                 maxOpenOrdersPerSession,
                 chooseValue(50, 2_000, 1_000_000, 1_000_000),
                 chooseValue(1, 4, 40, 2_000));

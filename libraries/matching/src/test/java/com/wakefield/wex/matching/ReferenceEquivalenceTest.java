@@ -10,8 +10,10 @@ import com.wakefield.wex.matching.prefetch.RequestPrefetcher;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
+import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.packing.OrderPacker;
 import com.wakefield.wex.protocol.trade.TradeBreak;
@@ -19,10 +21,13 @@ import java.io.IOException;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -32,6 +37,7 @@ import org.agrona.MutableDirectBuffer;
 
 class ReferenceEquivalenceTest {
     private static final int INPUT_COUNT = 10_000;
+    private static final int MAX_ACTIVE_SYMBOL_COUNT = 10;
 
     @Property(tries = 200, seed = "20270108", shrinking = ShrinkingMode.OFF)
     void shouldReportTheSameBytesAsTheReferenceAcrossSnapshots(@ForAll long seed) throws IOException {
@@ -104,6 +110,18 @@ class ReferenceEquivalenceTest {
             comparison.restoreFromSnapshot();
             comparison.compareBooks();
         }
+    }
+
+    @Property(tries = 100, seed = "20270117", shrinking = ShrinkingMode.OFF)
+    void shouldReportTheSameBytesAsTheReferenceUnderRulesVersion4AndAfterItsUpgrade(@ForAll long seed)
+            throws IOException {
+        compareMarket(seed, journal -> {
+            journal.setRulesVersion(4);
+            journal.enableHiddenOrders();
+            journal.enableBands();
+            IntStream.range(0, INPUT_COUNT / 4).forEach(unused -> journal.writeInput());
+            journal.setRulesVersion(seed % 2 == 0 ? 4 : MarketRules.VERSION);
+        });
     }
 
     /** Some breaks are delayed, so that later trades, breaks and auctions precede them. */
@@ -230,6 +248,7 @@ class ReferenceEquivalenceTest {
         });
         private final MatchingEngine engineWithoutReports = MatchingEngine.createWithoutReports();
         private final BookMirror mirror = new BookMirror();
+        private final Map<List<Long>, List<Object>> figuresByBookAndSequence = new HashMap<>();
         private MatchingEngine restored = new MatchingEngine(ReportCopy.createRecorder(restoredReports));
 
         Comparison() {
@@ -246,6 +265,25 @@ class ReferenceEquivalenceTest {
             assertThat(engine.hasUnfinishedMassCancel()).isEqualTo(reference.hasUnfinishedMassCancel());
             assertThat(restored.needsAuctionStep()).isEqualTo(reference.needsAuctionStep());
             List.of(expectedReports, engineReports, restoredReports).forEach(List::clear);
+            if (engine.getRules().hasImbalanceEvents() && input.getType() != OrderInputDecoder.TEMPLATE_ID) {
+                engine.getBooks().stream().limit(MAX_ACTIVE_SYMBOL_COUNT).forEach(this::checkSequenceIdentifiesBook);
+            }
+        }
+
+        /** A feed publishes a book only when its sequence has changed. */
+        private void checkSequenceIdentifiesBook(OrderBook book) {
+            if (!book.isAuctionRunning()) {
+                List<Object> figures = List.of(
+                        book.getStatus(),
+                        book.getStatusReason(),
+                        book.getUpperBand(),
+                        book.getLowerBand(),
+                        book.shortSales.isInEffect(),
+                        engine.computeImbalance(book).toString());
+                List<Long> key = List.of(book.getSymbol(), book.getSymbolSequence());
+                assertThat(figuresByBookAndSequence.computeIfAbsent(key, unused -> figures))
+                        .isEqualTo(figures);
+            }
         }
 
         void restoreFromSnapshot() throws IOException {

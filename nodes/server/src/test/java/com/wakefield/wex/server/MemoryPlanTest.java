@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class MemoryPlanTest {
     @ParameterizedTest
-    @CsvSource({"5376, 5000000", "4096, 3624856", "2048, 1092446", "1024, 158275", "512, 79137"})
+    @CsvSource({"5376, 5000000", "4096, 3493043", "2048, 1052721", "1024, 152520", "512, 76260"})
     void shouldLowerTheTotalOfOpenOrdersToWhatTheMemoryHolds(long memoryMib, int expectedOrderCount) {
         ClusterSettings settings = MemoryPlan.fitSettings(ClusterSettings.DEFAULTS, memoryMib << 20);
 

@@ -12,16 +12,19 @@ import com.wakefield.wex.checker.feed.PartitionOutages;
 import com.wakefield.wex.checker.feed.RecordedFeed;
 import com.wakefield.wex.checker.history.Futures;
 import com.wakefield.wex.checker.history.Hashes;
+import com.wakefield.wex.checker.reference.ReferenceBook;
 import com.wakefield.wex.checker.reference.ReferenceExchange;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.attribute.AttributeDecoder;
+import com.wakefield.wex.protocol.codec.AuctionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.AuctionStepInputDecoder;
 import com.wakefield.wex.protocol.codec.DelistInputDecoder;
 import com.wakefield.wex.protocol.codec.HaltInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.MarketHoursInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
+import com.wakefield.wex.protocol.codec.PartitionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.PreOpenInputDecoder;
 import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
 import com.wakefield.wex.protocol.codec.ReferencePriceInputDecoder;
@@ -172,17 +175,24 @@ final class JournalDigester {
     }
 
     private void onInput(long timestampNs, Frame input) {
+        ReferenceBook auctionBook = exchange.findAuctionBook();
         exchange.onInput(timestampNs, input);
+        if (auctionBook != null) {
+            // A mass cancel can end an auction without a report in its symbol.
+            addChangedFeed(auctionBook.getSymbol());
+        }
         if (input.getType() == HaltInputDecoder.TEMPLATE_ID
                 || input.getType() == MarketHoursInputDecoder.TEMPLATE_ID
                 || input.getType() == DelistInputDecoder.TEMPLATE_ID
                 || input.getType() == PreOpenInputDecoder.TEMPLATE_ID
                 || input.getType() == AuctionStepInputDecoder.TEMPLATE_ID
+                || input.getType() == AuctionRulesInputDecoder.TEMPLATE_ID
+                || input.getType() == PartitionRulesInputDecoder.TEMPLATE_ID
                 || input.getType() == VolatilityRulesInputDecoder.TEMPLATE_ID
                 || input.getType() == ShortSaleRestrictionInputDecoder.TEMPLATE_ID
                 || input.getType() == TimerInputDecoder.TEMPLATE_ID
                 || input.getType() == RecoveryInputDecoder.TEMPLATE_ID) {
-            // A change of the status, the bands or a restriction is an event without a report.
+            // A change of the status, the bands, a restriction or an imbalance is an event without a report.
             changedFeeds.addAll(feeds.values());
         } else if (input.getType() == SymbolRulesInputDecoder.TEMPLATE_ID) {
             addChangedFeed(input.decode(new SymbolRulesInputDecoder()).symbol());

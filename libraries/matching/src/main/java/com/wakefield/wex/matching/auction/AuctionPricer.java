@@ -2,6 +2,7 @@ package com.wakefield.wex.matching.auction;
 
 import com.wakefield.wex.matching.MarketState;
 import com.wakefield.wex.matching.OrderBook;
+import com.wakefield.wex.matching.Request;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.auction.AuctionRules;
@@ -20,14 +21,17 @@ public final class AuctionPricer {
     private static final int BASIS_POINTS_PER_UNIT = 10_000;
     private static final long NO_PRICE = 0;
 
+    /** An imbalance that needs more levels is found by bisection, which takes a bounded time. */
+    private static final int MAX_IMBALANCE_LEVEL_COUNT = 256;
+
     private final MarketState state;
     private final AuctionSide buys;
     private final AuctionSide sells;
     private final Imbalance result = new Imbalance();
     private AuctionType type = AuctionType.NONE;
     private int reference;
-    private long lowerBound;
-    private long upperBound;
+    private int lowerBound;
+    private int upperBound;
     private long pairedQuantity;
     private boolean isPairing;
 
@@ -41,7 +45,6 @@ public final class AuctionPricer {
     private long highestWithBuySurplus;
     private long lowestWithSellSurplus;
     private long nearestWithoutSurplus;
-    private boolean leavesBookCrossed;
 
     public AuctionPricer(MarketState state) {
         this.state = state;
@@ -51,18 +54,29 @@ public final class AuctionPricer {
 
     /** Returns what the feeds show of the next auction of {@code book}. The result is valid until the next call. */
     public Imbalance computeImbalance(OrderBook book) {
-        boolean awaitsClose = book.getStatus() == MarketStatus.OPEN && book.hasOnCloseOrders();
-        if (book.isAuctionRunning() || !(awaitsClose || book.getStatus().isCollecting())) {
+        if (!book.hasImbalance()) {
             result.clear();
             return result;
         }
+        boolean awaitsClose = book.getStatus() == MarketStatus.OPEN;
         startPricing(
                 book,
                 awaitsClose ? AuctionType.CLOSING : book.pendingAuction.type,
                 getReference(book),
-                getCollarWidth(book));
-        readLevels(Long.MAX_VALUE);
+                getCollarWidth(book),
+                awaitsClose && state.rules.concealsHiddenShares());
+        if (!readLevels(MAX_IMBALANCE_LEVEL_COUNT)) {
+            bisectLevels();
+        }
         return computeResult();
+    }
+
+    static int getLowerBound(int reference, long collarWidth) {
+        return (int) Math.max(1, reference - collarWidth);
+    }
+
+    static int getUpperBound(int reference, long collarWidth) {
+        return (int) Math.min(Prices.MAX_PRICE, reference + collarWidth);
     }
 
     static int getReference(OrderBook book) {
@@ -75,16 +89,21 @@ public final class AuctionPricer {
     }
 
     /** The orders of {@code book} must not change until {@link #computeResult}. */
-    void startPricing(OrderBook book, AuctionType newType, int newReference, long collarWidth) {
+    void startPricing(OrderBook book, AuctionType newType, int newReference, long collarWidth, boolean isPublicClose) {
         type = newType;
         reference = newReference;
-        lowerBound = Math.max(1, reference - collarWidth);
-        upperBound = Math.min(Prices.MAX_PRICE, reference + collarWidth);
+        lowerBound = getLowerBound(reference, collarWidth);
+        upperBound = getUpperBound(reference, collarWidth);
         pairedQuantity = 0;
         outerSurplus = 0;
         isPairing = true;
-        buys.selectQueues(book, type);
-        sells.selectQueues(book, type);
+        if (isPublicClose) {
+            buys.selectPublicClosingQueues(book);
+            sells.selectPublicClosingQueues(book);
+        } else {
+            buys.selectQueues(book, type);
+            sells.selectQueues(book, type);
+        }
         buys.moveToFirstLevel();
         sells.moveToFirstLevel();
     }
@@ -94,9 +113,9 @@ public final class AuctionPricer {
         while (buys.passedCount + sells.passedCount < maxLevelCount) {
             if (isPairing) {
                 pairBestLevels();
-            } else if (buys.rank <= (pairedQuantity == 0 ? -reference : -upperBound - 1)) {
+            } else if (buys.rank <= getOuterBuyRank()) {
                 outerSurplus += buys.takeLevel();
-            } else if (sells.rank <= (pairedQuantity == 0 ? reference : lowerBound - 1)) {
+            } else if (sells.rank <= getOuterSellRank()) {
                 outerSurplus -= sells.takeLevel();
             } else {
                 return true;
@@ -112,9 +131,24 @@ public final class AuctionPricer {
         return result;
     }
 
-    /** Returns whether the auction would leave day limit orders that cross or lock. */
+    /**
+     * Returns whether the day limit orders that stay unpaired cross or lock. Call this after {@link #computeResult}.
+     */
     boolean leavesBookCrossed() {
-        return leavesBookCrossed;
+        buys.moveToMark();
+        sells.moveToMark();
+        // The second test reads orders, and the first rarely passes.
+        return isCrossed(buys.getDayLimitRank(), sells.getDayLimitRank())
+                && isCrossed(buys.findRemainingDayLimitRank(), sells.findRemainingDayLimitRank());
+    }
+
+    /** Like {@link #leavesBookCrossed}, for all orders. Market orders count at the bounds of the price collar. */
+    boolean leavesOrdersCrossed(OrderBook book) {
+        buys.moveToMark();
+        sells.moveToMark();
+        return isCrossed(
+                buys.getBoundedRank(-book.getCollarPrice(Request.BUY)),
+                sells.getBoundedRank(book.getCollarPrice(Request.SELL)));
     }
 
     private void pairBestLevels() {
@@ -127,10 +161,44 @@ public final class AuctionPricer {
             buys.takeShares(quantity);
             sells.takeShares(quantity);
         } else {
-            // The second test reads orders, and the first rarely passes.
-            leavesBookCrossed = isCrossed(buys.getDayLimitRank(), sells.getDayLimitRank())
-                    && isCrossed(buys.findRemainingDayLimitRank(), sells.findRemainingDayLimitRank());
+            buys.markCursor();
+            sells.markCursor();
         }
+    }
+
+    /** Reaches the state in which {@link #readLevels} would end, from the sides' cumulative quantities. */
+    private void bisectLevels() {
+        buys.loadSums();
+        sells.loadSums();
+        int price = AuctionSide.findLastMatch(
+                lowerBound, upperBound, candidate -> buys.sumQuantity(-candidate) >= sells.sumQuantity(candidate));
+        pairedQuantity = Math.max(computePairedQuantity(price), computePairedQuantity(price + 1));
+        if (pairedQuantity > 0) {
+            buys.moveBehindShares(pairedQuantity - 1);
+            sells.moveBehindShares(pairedQuantity - 1);
+            lastBid = -buys.rank;
+            lastOffer = sells.rank;
+        }
+        long buyQuantity = Math.max(pairedQuantity, buys.sumQuantity(getOuterBuyRank()));
+        long sellQuantity = Math.max(pairedQuantity, sells.sumQuantity(getOuterSellRank()));
+        buys.moveBehindShares(buyQuantity);
+        sells.moveBehindShares(sellQuantity);
+        outerSurplus = buyQuantity - sellQuantity;
+    }
+
+    private long computePairedQuantity(int price) {
+        return price < lowerBound || price > upperBound
+                ? 0
+                : Math.min(buys.sumQuantity(-price), sells.sumQuantity(price));
+    }
+
+    /** Returns the highest rank of the buys that count for {@link #outerSurplus}. */
+    private int getOuterBuyRank() {
+        return pairedQuantity == 0 ? -reference : -upperBound - 1;
+    }
+
+    private int getOuterSellRank() {
+        return pairedQuantity == 0 ? reference : lowerBound - 1;
     }
 
     private long choosePrice() {

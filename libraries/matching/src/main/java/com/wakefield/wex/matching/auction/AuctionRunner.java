@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.wakefield.wex.matching.BookEventPublisher;
 import com.wakefield.wex.matching.MarketState;
-import com.wakefield.wex.matching.MassCanceler;
 import com.wakefield.wex.matching.Matcher;
 import com.wakefield.wex.matching.OrderBook;
 import com.wakefield.wex.matching.Request;
@@ -29,7 +28,8 @@ public final class AuctionRunner {
     private final RunningAuction running;
     private final Matcher matcher;
     private final TradeExecutor trades;
-    private final MassCanceler massCanceler;
+    private final CoveredOrderRemover coveredOrders;
+    private final AuctionScreener screener;
     private final StatusControl statuses;
     private final BookEventPublisher bookEvents;
     private final AuctionPricer pricer;
@@ -39,21 +39,17 @@ public final class AuctionRunner {
     private final SweepPrefetcher buyPrefetcher;
     private final SweepPrefetcher sellPrefetcher;
 
-    /** A snapshot has no state of the pricer, which then reads the same levels again. */
-    private boolean isPricerStarted;
+    /** A snapshot has no cursor of the pricer or the screener, which then read the same levels or orders again. */
+    private boolean isPhaseStarted;
 
-    public AuctionRunner(
-            MarketState state,
-            Matcher matcher,
-            MassCanceler massCanceler,
-            StatusControl statuses,
-            BookEventPublisher bookEvents) {
+    public AuctionRunner(MarketState state, Matcher matcher, StatusControl statuses, BookEventPublisher bookEvents) {
         this.state = state;
         this.schedule = state.auctions;
         this.running = schedule.running;
         this.matcher = matcher;
         this.trades = matcher.getTradeExecutor();
-        this.massCanceler = massCanceler;
+        coveredOrders = new CoveredOrderRemover(state, matcher);
+        screener = new AuctionScreener(state, matcher);
         this.statuses = statuses;
         this.bookEvents = bookEvents;
         pricer = new AuctionPricer(state);
@@ -70,7 +66,7 @@ public final class AuctionRunner {
         while (doneCount < stepSize && (running.exists() || !schedule.dueBooks.isEmpty())) {
             if (!running.exists()) {
                 OrderBook book = state.books.get(schedule.dueBooks.nextSetBit(0));
-                int removedCount = massCanceler.removeCoveredOrders(book.getListingIndex(), stepSize);
+                int removedCount = state.rules.hasVersion5Auctions() ? 0 : coveredOrders.removeOrders(book, stepSize);
                 if (removedCount == stepSize) {
                     return;
                 }
@@ -82,14 +78,12 @@ public final class AuctionRunner {
                 return;
             }
         }
-        expireOrdersIfDue();
     }
 
-    /** Ends a close that has no auction left. */
-    public void expireOrdersIfDue() {
-        if (schedule.isClosing && !running.exists() && schedule.dueBooks.isEmpty()) {
-            schedule.isClosing = false;
-            massCanceler.cancelOpenOrders(state.getSessions(), Reason.MARKET_CLOSED);
+    /** Lets a request that waits for the running auction do part of it, so that waiting requests cannot outpace it. */
+    public void continueForWaitingRequest(int actionCount) {
+        if (state.rules.hasVersion5Auctions()) {
+            continueAuction(actionCount);
         }
     }
 
@@ -99,12 +93,12 @@ public final class AuctionRunner {
             return 0;
         }
         OrderBook book = state.books.get(running.listingIndex);
+        int count = prepareTrades(book, maxCount);
+        if (running.phase != Phase.TRADING && running.phase != Phase.EXTENDED) {
+            return count;
+        }
         buys.selectQueues(book, running.type);
         sells.selectQueues(book, running.type);
-        int count = 0;
-        for (; count < maxCount && running.phase == Phase.PRICING; count++) {
-            continuePricing(book);
-        }
         for (int tradeCount = 0; count < maxCount && running.remainingQuantity > 0; count++, tradeCount++) {
             prefetchOrders(buyPrefetcher, Book.getSide(book.getAddress(), Request.BUY), tradeCount);
             prefetchOrders(sellPrefetcher, Book.getSide(book.getAddress(), Request.SELL), tradeCount);
@@ -118,12 +112,8 @@ public final class AuctionRunner {
         for (; count < maxCount && !running.deferredCancels.isEmpty(); count++) {
             matcher.applyDeferredCancel(book);
         }
-        if (running.phase != Phase.PRICING
-                && running.remainingQuantity == 0
-                && handle == NULL
-                && running.deferredCancels.isEmpty()) {
-            running.listingIndex = RunningAuction.NO_AUCTION;
-            statuses.updateStatus(book);
+        if (running.remainingQuantity == 0 && handle == NULL && running.deferredCancels.isEmpty()) {
+            finishAuction(book);
         }
         return count;
     }
@@ -131,7 +121,7 @@ public final class AuctionRunner {
     /** Applies a {@code TimerInput}. Imbalances change no state, so only an engine with a listener computes them. */
     public void advanceTime(long timeNs) {
         long previousSecond = NANOSECONDS.toSeconds(schedule.timeNs);
-        schedule.advanceTime(timeNs, state.books);
+        schedule.advanceTime(timeNs, state.books, state.rules.hasSuspendableTimers());
         if (!bookEvents.hasListener() || NANOSECONDS.toSeconds(schedule.timeNs) == previousSecond) {
             return;
         }
@@ -144,34 +134,100 @@ public final class AuctionRunner {
     }
 
     private void sequenceAuction(OrderBook book) {
-        running.start(
-                book.getListingIndex(),
-                book.pendingAuction.type,
-                AuctionPricer.getReference(book),
-                pricer.getCollarWidth(book));
+        running.start(book, AuctionPricer.getReference(book), pricer.getCollarWidth(book), state.rules);
         running.lastExchangeOrderId = MarketRules.composeExchangeId(state.partition, state.exchangeOrderCount);
-        isPricerStarted = false;
+        isPhaseStarted = false;
+    }
+
+    /** Does up to {@code maxCount} of the actions that precede the trades, and returns their number. */
+    private int prepareTrades(OrderBook book, int maxCount) {
+        int count = 0;
+        if (running.phase == Phase.REMOVING_COVERED_ORDERS) {
+            count = coveredOrders.removeOrders(book, maxCount);
+            if (count < maxCount) {
+                setPhase(Phase.PRICING);
+            }
+        }
+        for (; count < maxCount && (running.phase == Phase.PRICING || running.phase == Phase.SCREENING); count++) {
+            if (running.phase == Phase.PRICING) {
+                continuePricing(book);
+            } else {
+                continueScreening(book);
+            }
+        }
+        return count;
     }
 
     private void continuePricing(OrderBook book) {
-        if (!isPricerStarted) {
-            isPricerStarted = true;
-            pricer.startPricing(book, running.type, running.reference, running.collarWidth);
+        if (!isPhaseStarted) {
+            isPhaseStarted = true;
+            pricer.startPricing(book, running.type, running.reference, running.collarWidth, false);
         }
         running.readLevelCount += AuctionRules.LEVELS_PER_ACTION;
         if (!pricer.readLevels(running.readLevelCount)) {
             return;
         }
-        if (running.type != AuctionType.CLOSING && pricer.leavesBookCrossed()) {
-            running.phase = Phase.EXTENDED;
+        Imbalance result = pricer.computeResult();
+        if (needsExtension(book)) {
+            running.setResult(0, 0);
+            setPhase(Phase.EXTENDED);
             schedule.extendAuction(book);
-        } else {
-            Imbalance result = pricer.computeResult();
-            running.phase = Phase.TRADING;
-            running.setResult(result.getPrice(), result.getPairedQuantity());
-            schedule.removePendingAuction(book);
+            state.updateRestrictions(book);
+            return;
         }
+        running.setResult(result.getPrice(), result.getPairedQuantity());
+        if (screener.isNeeded(book)) {
+            setPhase(Phase.SCREENING);
+        } else {
+            startTrading(book);
+        }
+    }
+
+    private boolean needsExtension(OrderBook book) {
+        return running.type != AuctionType.CLOSING
+                && (running.hasRulesVersion5 ? pricer.leavesOrdersCrossed(book) : pricer.leavesBookCrossed());
+    }
+
+    private void continueScreening(OrderBook book) {
+        if (!isPhaseStarted) {
+            isPhaseStarted = true;
+            screener.startScreening(book);
+        }
+        if (!screener.screenOrders(book)) {
+            return;
+        }
+        if (running.needsRepricing) {
+            running.screeningCount++;
+            running.passedOrderCount = 0;
+            running.needsRepricing = false;
+            running.readLevelCount = 0;
+            setPhase(Phase.PRICING);
+        } else {
+            startTrading(book);
+        }
+    }
+
+    private void startTrading(OrderBook book) {
+        setPhase(Phase.TRADING);
+        schedule.removePendingAuction(book);
         state.updateRestrictions(book);
+    }
+
+    private void setPhase(Phase phase) {
+        running.phase = phase;
+        isPhaseStarted = false;
+    }
+
+    private void finishAuction(OrderBook book) {
+        long previousSequence = book.getSymbolSequence();
+        running.listingIndex = RunningAuction.NO_AUCTION;
+        statuses.updateStatus(book);
+        if (book.getSymbolSequence() == previousSequence) {
+            statuses.recordImbalanceEvent(book);
+        }
+        if (book.bands != null && running.quantity > 0 && running.hasRulesVersion5) {
+            book.bands.addAuction(running.firstTradeNumber, running.price);
+        }
     }
 
     /** An auction sweeps both sides. Only their displayed orders are prefetched. */

@@ -1,12 +1,11 @@
 package com.wakefield.wex.matching.auction;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.wakefield.wex.matching.OrderBook;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.auction.AuctionRules;
 import com.wakefield.wex.protocol.auction.AuctionType;
 import com.wakefield.wex.protocol.auction.HaltReason;
+import com.wakefield.wex.protocol.control.PartitionRules;
 import java.util.BitSet;
 import java.util.List;
 
@@ -16,6 +15,9 @@ public final class AuctionSchedule {
 
     /** The symbols that accept orders without matching them. */
     public final BitSet collectingBooks = new BitSet();
+
+    /** At least the sessions that have covered orders in the book that {@link CoveredOrderRemover} has visited last. */
+    public final BitSet coveredOrderSessions = new BitSet();
 
     public AuctionRules rules = AuctionRules.INITIAL;
     public boolean isPreOpen;
@@ -33,6 +35,11 @@ public final class AuctionSchedule {
 
     public boolean needsStep() {
         return running.exists() || isClosing || !dueBooks.isEmpty();
+    }
+
+    /** Returns whether the close has no auction left, but has yet to expire the orders. */
+    public boolean isExpiryDue() {
+        return isClosing && !running.exists() && dueBooks.isEmpty();
     }
 
     public boolean needsTimer() {
@@ -63,17 +70,33 @@ public final class AuctionSchedule {
         return pending.type == AuctionType.OPENING ? MarketStatus.PRE_OPEN : MarketStatus.REOPENING;
     }
 
-    /** The end of the market's halt does not advance an auction that an operator has set for one symbol. */
-    public void scheduleReopening(OrderBook book, HaltReason reason, int delayMs, boolean endsOwnHalt) {
+    /** Ends the symbol's own halt, or starts its pause. This replaces any earlier time of its auction. */
+    public void scheduleReopening(OrderBook book, HaltReason reason, int delayMs) {
+        PendingAuction pending = prepareReopening(book, reason);
+        pending.timer.reset();
+        pending.marketTimer.reset();
+        pending.timer.delayMs = delayMs;
+    }
+
+    /** The end of the market's halt does not advance an auction that was set for one symbol. */
+    public void scheduleMarketReopening(OrderBook book, HaltReason reason, int delayMs, PartitionRules partitionRules) {
+        PendingAuction pending = prepareReopening(book, reason);
+        if (partitionRules.hasSuspendableTimers()) {
+            pending.marketTimer.reset();
+            pending.marketTimer.delayMs = delayMs;
+        } else {
+            pending.timer.delayMs = Math.max(pending.timer.delayMs, delayMs);
+        }
+    }
+
+    private static PendingAuction prepareReopening(OrderBook book, HaltReason reason) {
         PendingAuction pending = book.pendingAuction;
         if (pending.type == AuctionType.NONE) {
             pending.reset(AuctionType.REOPENING);
-        } else if (endsOwnHalt) {
-            pending.reset(pending.type);
         }
         pending.reason = reason;
         pending.extensionCount = 0;
-        pending.delayMs = Math.max(pending.delayMs, delayMs);
+        return pending;
     }
 
     /** Replaces the pending auction of {@code book} with its closing auction, if it needs one. */
@@ -88,27 +111,30 @@ public final class AuctionSchedule {
         PendingAuction pending = book.pendingAuction;
         if (pending.type == running.type) {
             pending.extensionCount++;
-            pending.delayMs = rules.extensionMs();
+            pending.timer.delayMs = rules.extensionMs();
         }
     }
 
     /** Ends the wait for the running auction, unless the close or another halt has scheduled a further one since. */
     void removePendingAuction(OrderBook book) {
         PendingAuction pending = book.pendingAuction;
-        if (pending.type == running.type && pending.delayMs == 0 && timeNs >= pending.dueNs) {
+        if (pending.type == running.type && pending.hasElapsed(timeNs)) {
             pending.reset(AuctionType.NONE);
         }
     }
 
-    void advanceTime(long newTimeNs, List<OrderBook> books) {
+    void advanceTime(long newTimeNs, List<OrderBook> books, boolean suspendsTimers) {
+        long previousTimeNs = timeNs;
         timeNs = Math.max(timeNs, newTimeNs);
         for (int index = timedBooks.nextSetBit(0); index >= 0; index = timedBooks.nextSetBit(index + 1)) {
             OrderBook book = books.get(index);
             PendingAuction pending = book.pendingAuction;
-            if (pending.delayMs > 0) {
-                pending.dueNs = Math.max(pending.dueNs, timeNs + MILLISECONDS.toNanos(pending.delayMs));
-                pending.delayMs = 0;
+            if (suspendsTimers && !collectingBooks.get(index)) {
+                pending.timer.skipInterval(previousTimeNs, timeNs);
+                pending.marketTimer.skipInterval(previousTimeNs, timeNs);
             }
+            pending.timer.startDelay(timeNs);
+            pending.marketTimer.startDelay(timeNs);
             timedBooks.set(index, book.hasOnCloseOrders());
             updateTiming(book);
         }
@@ -117,7 +143,7 @@ public final class AuctionSchedule {
     private void updateTiming(OrderBook book) {
         PendingAuction pending = book.pendingAuction;
         int index = book.getListingIndex();
-        boolean hasElapsed = !isPreOpen && pending.delayMs == 0 && timeNs >= pending.dueNs;
+        boolean hasElapsed = !isPreOpen && pending.hasElapsed(timeNs);
         dueBooks.set(index, pending.type == AuctionType.CLOSING || (hasElapsed && collectingBooks.get(index)));
         if (pending.type == AuctionType.OPENING || pending.type == AuctionType.REOPENING) {
             timedBooks.set(index);

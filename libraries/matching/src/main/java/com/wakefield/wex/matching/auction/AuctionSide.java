@@ -7,12 +7,17 @@ import com.wakefield.wex.matching.MarketState;
 import com.wakefield.wex.matching.OrderBook;
 import com.wakefield.wex.matching.book.Book;
 import com.wakefield.wex.matching.book.BookSide;
+import com.wakefield.wex.matching.book.CumulativeQuantities;
 import com.wakefield.wex.matching.book.Level;
 import com.wakefield.wex.matching.book.Order;
 import com.wakefield.wex.matching.book.OrderList;
 import com.wakefield.wex.matching.book.OrderQueue;
+import com.wakefield.wex.matching.book.PriceTrie;
+import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.auction.AuctionType;
 import com.wakefield.wex.protocol.codec.Side;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /**
  * The buys or the sells of one auction: a merge of the {@link OrderQueue}s that take part, with a cursor over their
@@ -44,7 +49,15 @@ final class AuctionSide {
         OrderQueue.CLOSE_MARKET
     };
 
-    // Indexes in those arrays.
+    /** Only for an imbalance, which does not use the indexes below. */
+    private static final OrderQueue[] PUBLIC_CLOSING_QUEUES = {
+        OrderQueue.DISPLAYED, OrderQueue.CLOSE_LIMIT, OrderQueue.DAY_MARKET, OrderQueue.CLOSE_MARKET
+    };
+
+    /** No limit order has this rank or a lower one. */
+    private static final int MAX_MARKET_RANK = -Prices.MAX_PRICE - 1;
+
+    // Indexes in the first two arrays.
     private static final int DISPLAYED_INDEX = 0;
     private static final int RESERVE_INDEX = 1;
     private static final int HIDDEN_INDEX = 2;
@@ -67,16 +80,30 @@ final class AuctionSide {
     /** In each queue, the key of the first level that the cursor has not passed. */
     private final int[] keys = new int[OPENING_QUEUES.length];
 
+    private final int[] markedKeys = new int[OPENING_QUEUES.length];
+    private final CumulativeQuantities[] sums = new CumulativeQuantities[OPENING_QUEUES.length];
+    private OrderQueue[] queues = OPENING_QUEUES;
     private int queueCount;
+    private long markedQuantity;
 
     AuctionSide(MarketState state, Side side) {
         this.state = state;
         this.side = side;
         this.sign = side == Side.BUY ? -1 : 1;
+        Arrays.setAll(sums, index -> new CumulativeQuantities(state.trie));
     }
 
     void selectQueues(OrderBook book, AuctionType type) {
-        OrderQueue[] queues = type == AuctionType.CLOSING ? CLOSING_QUEUES : OPENING_QUEUES;
+        selectQueues(book, type == AuctionType.CLOSING ? CLOSING_QUEUES : OPENING_QUEUES);
+    }
+
+    /** Selects the closing auction's orders without the hidden and reserve shares. */
+    void selectPublicClosingQueues(OrderBook book) {
+        selectQueues(book, PUBLIC_CLOSING_QUEUES);
+    }
+
+    private void selectQueues(OrderBook book, OrderQueue[] newQueues) {
+        queues = newQueues;
         queueCount = book.hasUndisplayedQueues() ? queues.length : 1;
         for (int index = 0; index < queueCount; index++) {
             sides[index] = Book.getSide(book.getQueueAddress(queues[index]), side.value());
@@ -129,6 +156,74 @@ final class AuctionSide {
         long takenQuantity = quantity;
         takeShares(takenQuantity);
         return takenQuantity;
+    }
+
+    void markCursor() {
+        System.arraycopy(keys, 0, markedKeys, 0, queueCount);
+        markedQuantity = quantity;
+    }
+
+    /** Returns the cursor to where it was at the last {@link #markCursor}. */
+    void moveToMark() {
+        System.arraycopy(markedKeys, 0, keys, 0, queueCount);
+        loadLevel();
+        quantity = markedQuantity;
+    }
+
+    /** Prepares {@link #sumQuantity} and {@link #moveBehindShares}. */
+    void loadSums() {
+        for (int index = 0; index < queueCount; index++) {
+            sums[index].loadSide(sides[index]);
+        }
+    }
+
+    /** Returns the shares of all levels up to {@code maxRank}, inclusive, wherever the cursor is. */
+    long sumQuantity(int maxRank) {
+        long sum = 0;
+        for (int index = 0; index < queueCount; index++) {
+            sum += sums[index].sumQuantity(toMaxKey(index, maxRank));
+        }
+        return sum;
+    }
+
+    /** Moves the cursor to where taking the side's first {@code takenQuantity} shares would leave it. */
+    void moveBehindShares(long takenQuantity) {
+        int takenRank =
+                findLastMatch(MAX_MARKET_RANK, Prices.MAX_PRICE, maxRank -> sumQuantity(maxRank) <= takenQuantity);
+        for (int index = 0; index < queueCount; index++) {
+            keys[index] = takenRank < MAX_MARKET_RANK
+                    ? BookSide.getBestKey(sides[index])
+                    : state.levels.findNextKey(sides[index], toMaxKey(index, takenRank));
+        }
+        loadLevel();
+        quantity = rank == END_RANK ? 0 : sumQuantity(rank) - takenQuantity;
+    }
+
+    /** Returns the highest value that passes {@code test}, or {@code min - 1}. All lower values must pass too. */
+    static int findLastMatch(int min, int max, IntPredicate test) {
+        long matching = min - 1L;
+        long failing = max + 1L;
+        while (failing - matching > 1) {
+            int middle = (int) ((matching + failing) >> 1);
+            if (test.test(middle)) {
+                matching = middle;
+            } else {
+                failing = middle;
+            }
+        }
+        return (int) matching;
+    }
+
+    /** Returns the cursor's rank, but with market orders at {@code marketRank} unless a limit order has a lower one. */
+    int getBoundedRank(int marketRank) {
+        if (rank != MARKET_RANK) {
+            return rank;
+        }
+        int boundedRank = marketRank;
+        for (int index = 0; index < queueCount; index++) {
+            boundedRank = isMarketQueue(index) ? boundedRank : Math.min(boundedRank, toRank(index, keys[index]));
+        }
+        return boundedRank;
     }
 
     /** Returns the rank of the first level of day limit orders that the cursor has not passed. */
@@ -207,6 +302,20 @@ final class AuctionSide {
         }
         int price = BookSide.toPrice(sides[queueIndex], key);
         return price == 0 ? MARKET_RANK : sign * price;
+    }
+
+    /** Returns the highest key of a queue whose rank is at most {@code maxRank}. */
+    private int toMaxKey(int queueIndex, int maxRank) {
+        if (isMarketQueue(queueIndex)) {
+            return PriceTrie.MAX_KEY;
+        }
+        return side == Side.BUY
+                ? BookSide.toKey(sides[queueIndex], Math.max(0, -maxRank - 1)) - 1
+                : BookSide.toKey(sides[queueIndex], Math.max(0, maxRank));
+    }
+
+    private boolean isMarketQueue(int queueIndex) {
+        return queues[queueIndex] != queues[queueIndex].getLimitQueue();
     }
 
     /** Exchange order IDs ascend with time. */

@@ -1,5 +1,6 @@
 package com.wakefield.wex.matching.auction;
 
+import com.wakefield.wex.matching.snapshot.SnapshotCodec;
 import com.wakefield.wex.protocol.auction.AuctionType;
 import com.wakefield.wex.protocol.auction.HaltReason;
 import java.io.DataInput;
@@ -15,11 +16,11 @@ public final class PendingAuction {
 
     int extensionCount;
 
-    /** On the journaled monotonic clock. */
-    long dueNs;
+    /** Set by the symbol's own resumption, pause or extension. */
+    final AuctionTimer timer = new AuctionTimer();
 
-    /** A duration that starts at the next {@code TimerInput}, or 0. */
-    int delayMs;
+    /** Set by the market's resumption. */
+    final AuctionTimer marketTimer = new AuctionTimer();
 
     public HaltReason getReason() {
         return reason;
@@ -29,8 +30,12 @@ public final class PendingAuction {
         type = newType;
         reason = HaltReason.NONE;
         extensionCount = 0;
-        dueNs = 0;
-        delayMs = 0;
+        timer.reset();
+        marketTimer.reset();
+    }
+
+    boolean hasElapsed(long timeNs) {
+        return timer.hasElapsed(timeNs) && marketTimer.hasElapsed(timeNs);
     }
 
     public void write(DataOutput output) throws IOException {
@@ -38,18 +43,20 @@ public final class PendingAuction {
         if (type != AuctionType.NONE) {
             output.writeByte(reason.getCode());
             output.writeByte(extensionCount);
-            output.writeLong(dueNs);
-            output.writeInt(delayMs);
+            timer.write(output);
+            marketTimer.write(output);
         }
     }
 
-    public void read(DataInput input) throws IOException {
+    public void read(DataInput input, int formatVersion) throws IOException {
         type = AuctionType.fromCode(input.readByte());
         if (type != AuctionType.NONE) {
             reason = HaltReason.fromCode(input.readByte());
             extensionCount = input.readByte();
-            dueNs = input.readLong();
-            delayMs = input.readInt();
+            timer.read(input);
+            if (formatVersion >= SnapshotCodec.RULES_5_FORMAT_VERSION) {
+                marketTimer.read(input);
+            }
         }
     }
 }

@@ -1,7 +1,10 @@
 package com.wakefield.wex.matching.auction;
 
 import com.wakefield.wex.matching.DeferredCancels;
+import com.wakefield.wex.matching.OrderBook;
+import com.wakefield.wex.matching.snapshot.SnapshotCodec;
 import com.wakefield.wex.protocol.auction.AuctionType;
+import com.wakefield.wex.protocol.control.PartitionRules;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -33,8 +36,21 @@ public final class RunningAuction {
     long quantity;
     long remainingQuantity;
 
+    // The progress of the screening.
+    int screeningCount;
+    int passedOrderCount;
+    boolean needsRepricing;
+
+    /** See {@link PartitionRules#hasVersion5Auctions}. An auction ends under the rules under which it was sequenced. */
+    boolean hasRulesVersion5;
+
+    /** The ordinal that its first trade has among the symbol's, or 0 without {@link #hasRulesVersion5}. */
+    long firstTradeNumber;
+
     enum Phase {
+        REMOVING_COVERED_ORDERS,
         PRICING,
+        SCREENING,
         TRADING,
 
         /** The auction has been extended, so only the deferred cancels remain. */
@@ -45,13 +61,18 @@ public final class RunningAuction {
         return listingIndex != NO_AUCTION;
     }
 
-    void start(int newListingIndex, AuctionType newType, int newReference, long newCollarWidth) {
-        listingIndex = newListingIndex;
-        type = newType;
-        phase = Phase.PRICING;
+    void start(OrderBook book, int newReference, long newCollarWidth, PartitionRules rules) {
+        listingIndex = book.getListingIndex();
+        type = book.pendingAuction.type;
+        hasRulesVersion5 = rules.hasVersion5Auctions();
+        phase = hasRulesVersion5 ? Phase.REMOVING_COVERED_ORDERS : Phase.PRICING;
+        firstTradeNumber = hasRulesVersion5 ? book.getHighestTradeNumber() + 1 : 0;
         reference = newReference;
         collarWidth = newCollarWidth;
         readLevelCount = 0;
+        screeningCount = 0;
+        passedOrderCount = 0;
+        needsRepricing = false;
         setResult(0, 0);
     }
 
@@ -65,8 +86,12 @@ public final class RunningAuction {
         output.writeInt(listingIndex);
         if (exists()) {
             output.writeByte(type.getCode());
-            output.writeBoolean(phase == Phase.PRICING);
-            output.writeBoolean(phase == Phase.EXTENDED);
+            output.writeUTF(phase.name());
+            output.writeBoolean(hasRulesVersion5);
+            output.writeLong(firstTradeNumber);
+            output.writeByte(screeningCount);
+            output.writeInt(passedOrderCount);
+            output.writeBoolean(needsRepricing);
             output.writeInt(reference);
             output.writeLong(collarWidth);
             output.writeLong(readLevelCount);
@@ -78,12 +103,21 @@ public final class RunningAuction {
         }
     }
 
-    public void read(DataInput input) throws IOException {
+    public void read(DataInput input, int formatVersion) throws IOException {
         listingIndex = input.readInt();
         if (exists()) {
             type = AuctionType.fromCode(input.readByte());
-            phase = input.readBoolean() ? Phase.PRICING : Phase.TRADING;
-            phase = input.readBoolean() ? Phase.EXTENDED : phase;
+            if (formatVersion >= SnapshotCodec.RULES_5_FORMAT_VERSION) {
+                phase = SnapshotCodec.readEnum(input, Phase.class);
+                hasRulesVersion5 = input.readBoolean();
+                firstTradeNumber = input.readLong();
+                screeningCount = input.readByte();
+                passedOrderCount = input.readInt();
+                needsRepricing = input.readBoolean();
+            } else {
+                phase = input.readBoolean() ? Phase.PRICING : Phase.TRADING;
+                phase = input.readBoolean() ? Phase.EXTENDED : phase;
+            }
             reference = input.readInt();
             collarWidth = input.readLong();
             readLevelCount = input.readLong();

@@ -18,15 +18,17 @@ import org.agrona.UnsafeApi;
  * offset  size  field of a node
  *      0     4  any key with the prefix that the node's descendants share
  *      4     4  bit set of the digits that have a child
- *      8    64  child references, valid only for those digits
+ *      8     8  sum of the descendants' quantities, or -1 if a level has been handed out since it was computed
+ *     16    64  child references, valid only for those digits
  * </pre>
  */
 public final class PriceTrie {
-    public static final int NODE_BYTES = 72;
+    public static final int NODE_BYTES = 80;
 
     private static final int KEY_OFFSET = 0;
     private static final int DIGITS_OFFSET = 4;
-    private static final int CHILDREN_OFFSET = 8;
+    private static final int QUANTITY_OFFSET = 8;
+    private static final int CHILDREN_OFFSET = 16;
     private static final int DIGIT_BITS = 4;
     private static final int DIGIT_MASK = (1 << DIGIT_BITS) - 1;
     private static final int HEIGHT_BITS = 3;
@@ -35,6 +37,7 @@ public final class PriceTrie {
     public static final int MAX_KEY = (1 << (MAX_HEIGHT * DIGIT_BITS)) - 1;
 
     private static final long NO_PATH = 0;
+    private static final long UNKNOWN_QUANTITY = -1;
 
     private final RecordPool nodes;
     private final RecordPool levels;
@@ -59,6 +62,7 @@ public final class PriceTrie {
     long getLevel(long rootSlot, int key) {
         int reference = UnsafeApi.getInt(rootSlot);
         while (getHeight(reference) > 0) {
+            invalidateQuantity(getNode(reference));
             reference = UnsafeApi.getInt(getChildSlot(reference, key));
         }
         return getLeaf(reference);
@@ -78,6 +82,7 @@ public final class PriceTrie {
             if (!sharesPrefix(node, height, key)) {
                 return addLevel(addBranch(slot, reference, nodeKey, key), key);
             }
+            invalidateQuantity(node);
             int digit = getDigit(key, height);
             int digits = getDigits(node);
             slot = getSlot(node, digit);
@@ -98,6 +103,7 @@ public final class PriceTrie {
         long parentSlot = rootSlot;
         long slot = rootSlot;
         for (int reference = UnsafeApi.getInt(slot); getHeight(reference) > 0; reference = UnsafeApi.getInt(slot)) {
+            invalidateQuantity(getNode(reference));
             parentSlot = slot;
             slot = getChildSlot(reference, key);
         }
@@ -151,6 +157,46 @@ public final class PriceTrie {
             reference = getFirstChild(node, getDigits(node));
         }
         return reference == NULL ? BookSide.NO_KEY : Level.getKey(getLeaf(reference));
+    }
+
+    /** Returns the shares of the levels up to {@code maxKey}. It reads only the subtrees that may have changed. */
+    long sumQuantity(long rootSlot, int maxKey) {
+        // A level on the cached path would otherwise change without invalidating its ancestors.
+        lowestPath[0] = NO_PATH;
+        long quantity = 0;
+        int reference = UnsafeApi.getInt(rootSlot);
+        while (getHeight(reference) > 0) {
+            long node = getNode(reference);
+            if (!sharesPrefix(node, getHeight(reference), maxKey)) {
+                return quantity + (UnsafeApi.getInt(node + KEY_OFFSET) < maxKey ? sumSubtree(reference) : 0);
+            }
+            quantity += sumChildren(node, getDigits(node) & ~(-1 << getDigit(maxKey, getHeight(reference))));
+            reference = findChild(reference, maxKey);
+        }
+        return quantity + (reference != NULL && Level.getKey(getLeaf(reference)) <= maxKey ? sumSubtree(reference) : 0);
+    }
+
+    private long sumSubtree(int reference) {
+        if (getHeight(reference) == 0) {
+            return Level.getQuantity(getLeaf(reference));
+        }
+        long node = getNode(reference);
+        if (UnsafeApi.getLong(node + QUANTITY_OFFSET) == UNKNOWN_QUANTITY) {
+            UnsafeApi.putLong(node + QUANTITY_OFFSET, sumChildren(node, getDigits(node)));
+        }
+        return UnsafeApi.getLong(node + QUANTITY_OFFSET);
+    }
+
+    private long sumChildren(long node, int childDigits) {
+        long quantity = 0;
+        for (int digits = childDigits; digits != 0; digits &= digits - 1) {
+            quantity += sumSubtree(getFirstChild(node, digits));
+        }
+        return quantity;
+    }
+
+    private static void invalidateQuantity(long node) {
+        UnsafeApi.putLong(node + QUANTITY_OFFSET, UNKNOWN_QUANTITY);
     }
 
     /**
@@ -218,6 +264,7 @@ public final class PriceTrie {
         int reference = UnsafeApi.getInt(lowestPath[depth]);
         while (getHeight(reference) > 0) {
             long node = getNode(reference);
+            invalidateQuantity(node);
             lowestPath[++depth] = getSlot(node, Integer.numberOfTrailingZeros(getDigits(node)));
             reference = UnsafeApi.getInt(lowestPath[depth]);
         }
@@ -259,6 +306,7 @@ public final class PriceTrie {
         int siblingDigit = getDigit(siblingKey, height);
         int handle = nodes.allocate();
         long node = nodes.getAddress(handle);
+        invalidateQuantity(node);
         UnsafeApi.putInt(node + KEY_OFFSET, key);
         UnsafeApi.putInt(node + DIGITS_OFFSET, (1 << digit) | (1 << siblingDigit));
         UnsafeApi.putInt(getSlot(node, siblingDigit), sibling);

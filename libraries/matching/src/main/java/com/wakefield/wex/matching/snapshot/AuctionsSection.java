@@ -47,24 +47,15 @@ final class AuctionsSection implements SnapshotSection {
         auctions.isClosing = input.readBoolean();
         auctions.timeNs = input.readLong();
         state.marketHaltReason = HaltReason.fromCode(input.readByte());
-        auctions.running.read(input);
+        auctions.running.read(input, formatVersion);
         for (OrderBook book : state.books) {
             book.ownHaltReason = HaltReason.fromCode(input.readByte());
-            book.pendingAuction.read(input);
+            book.pendingAuction.read(input, formatVersion);
             if (book.isAuctionRunning()) {
-                book.status = readStatus(input);
+                book.status = SnapshotCodec.readEnum(input, MarketStatus.class);
                 book.statusReason = HaltReason.fromCode(input.readByte());
             }
             state.updateRestrictions(book);
-        }
-    }
-
-    private static MarketStatus readStatus(DataInput input) throws IOException {
-        String name = input.readUTF();
-        try {
-            return MarketStatus.valueOf(name);
-        } catch (IllegalArgumentException e) {
-            throw new IOException("snapshot has a book with unknown status '" + name + "'", e);
         }
     }
 }

@@ -15,7 +15,10 @@ import java.util.List;
  * bytes depend only on the journal, never on handles or hash seeds. The caller checksums them.
  */
 public final class SnapshotCodec {
-    private static final int FORMAT_VERSION = 5;
+    /** The first format with the state that only version 5 of the matching rules needs. */
+    public static final int RULES_5_FORMAT_VERSION = 6;
+
+    private static final int FORMAT_VERSION = 6;
     private static final int MIN_FORMAT_VERSION = 2;
 
     private final MarketState state;
@@ -71,6 +74,16 @@ public final class SnapshotCodec {
             if (formatVersion >= entry.firstFormatVersion()) {
                 entry.section().read(input, formatVersion);
             }
+        }
+    }
+
+    /** Reads a constant that was written by its name. */
+    public static <E extends Enum<E>> E readEnum(DataInput input, Class<E> type) throws IOException {
+        String name = input.readUTF();
+        try {
+            return Enum.valueOf(type, name);
+        } catch (IllegalArgumentException e) {
+            throw new IOException("snapshot has unknown " + type.getSimpleName() + " '" + name + "'", e);
         }
     }
 

@@ -42,13 +42,13 @@ final class VolatilitySection implements SnapshotSection {
                 input.readInt(), input.readInt(), input.readInt(), input.readInt(), input.readBoolean());
         for (OrderBook book : state.books) {
             if (state.bandedBooks.rules.testsShortSales()) {
-                book.shortSales.read(input);
+                book.shortSales.read(input, formatVersion);
             }
             book.shortSaleTriggerPrice = ShortSaleControl.computeTriggerPrice(book, state.bandedBooks.rules);
             int tier = input.readByte();
             if (tier != 0) {
                 book.bands = new PriceBands(book, tier);
-                book.bands.read(input);
+                book.bands.read(input, formatVersion);
             }
             state.updateRestrictions(book);
         }

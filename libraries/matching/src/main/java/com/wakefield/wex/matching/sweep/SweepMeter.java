@@ -32,6 +32,15 @@ public final class SweepMeter {
         }
     }
 
+    /**
+     * Each order that a sweep meets was an input of its own, but a renewed slice was not. So only the first is free.
+     */
+    public void recordRenewals(int sliceCount) {
+        if (sliceCount - 1 > chargedCount && state.rules.chargesRenewedSlices()) {
+            chargedCount = sliceCount - 1;
+        }
+    }
+
     /** Adds the passes since the last call to the debts of {@code session} and of the partition. */
     public void chargeSession(Session session) {
         if (chargedCount > 0) {

@@ -28,7 +28,8 @@ public final class CrossLog {
         entries.addLong(quantity);
     }
 
-    void removeShares(OrderBook book, long matchId, int quantity, int price, BookEventPublisher bookEvents) {
+    /** Returns whether no shares of the trade's auction remain. */
+    boolean removeShares(OrderBook book, long matchId, int quantity, int price, BookEventPublisher bookEvents) {
         for (int start = 0; start < entries.size(); start += ENTRY_LENGTH) {
             long lastMatchId = entries.getLong(start + MATCH_ID_OFFSET);
             if (entries.getLong(start) == book.getListingIndex() && lastMatchId >= matchId) {
@@ -39,9 +40,10 @@ public final class CrossLog {
                     AuctionType type = AuctionType.fromCode(entries.getLong(start + TYPE_OFFSET));
                     bookEvents.publishAuction(book, type, price, remainingQuantity, lastMatchId);
                 }
-                return;
+                return remainingQuantity == 0;
             }
         }
+        return false;
     }
 
     public void write(DataOutput output) throws IOException {

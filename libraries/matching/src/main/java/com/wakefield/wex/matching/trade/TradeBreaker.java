@@ -48,13 +48,16 @@ public final class TradeBreaker {
         book.removeTrade(tradeBreak, trade.quantity());
         Book.recordEvent(book.getAddress(), reports.getTimestampNs());
         fills.forEach(fill -> reportBreak(book, fill));
+        boolean isRemovedFromMean;
         if (trade.liquidity() == Liquidity.AUCTION) {
-            state.crosses.removeShares(book, trade.matchId(), trade.quantity(), trade.price(), bookEvents);
+            isRemovedFromMean =
+                    state.crosses.removeShares(book, trade.matchId(), trade.quantity(), trade.price(), bookEvents);
         } else {
+            isRemovedFromMean = book.isRoundLot(trade.quantity());
             bookEvents.publishBreak(book, trade.matchId());
         }
         shortSales.onTradeBroken(book, tradeBreak.tradeNumber(), trade.price());
-        bands.onTradeBroken(book, tradeBreak.tradeNumber(), trade.price(), trade.quantity());
+        bands.onTradeBroken(book, tradeBreak.tradeNumber(), trade.price(), isRemovedFromMean);
     }
 
     /** The order keeps its filled quantity, or a replace that is in flight would open the broken shares again. */

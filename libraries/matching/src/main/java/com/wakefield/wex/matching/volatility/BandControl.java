@@ -57,10 +57,10 @@ public final class BandControl {
         }
     }
 
-    public void onTradeBroken(OrderBook book, long tradeNumber, int price, int quantity) {
+    public void onTradeBroken(OrderBook book, long tradeNumber, int price, boolean isRemovedFromMean) {
         if (book.bands != null) {
             long previousBands = packBands(book);
-            book.bands.removeTrade(tradeNumber, price, quantity);
+            book.bands.removeTrade(tradeNumber, price, isRemovedFromMean, state.rules);
             recordChange(book, previousBands);
         }
     }
@@ -71,8 +71,8 @@ public final class BandControl {
         for (int index = activeBooks.nextSetBit(0); index >= 0; index = activeBooks.nextSetBit(index + 1)) {
             OrderBook book = state.books.get(index);
             long previousBands = packBands(book);
-            if (Objects.requireNonNull(book.bands).advanceTime(state.auctions.timeNs, bandedBooks.rules)) {
-                state.auctions.scheduleReopening(book, HaltReason.VOLATILITY, bandedBooks.rules.pauseMs(), true);
+            if (Objects.requireNonNull(book.bands).advanceTime(state.auctions.timeNs, bandedBooks.rules, state.rules)) {
+                state.auctions.scheduleReopening(book, HaltReason.VOLATILITY, bandedBooks.rules.pauseMs());
                 statuses.updateStatus(book);
             } else {
                 recordChange(book, previousBands);

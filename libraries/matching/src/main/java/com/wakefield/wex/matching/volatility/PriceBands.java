@@ -4,9 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.matching.OrderBook;
 import com.wakefield.wex.matching.Request;
-import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.matching.snapshot.SnapshotCodec;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.auction.VolatilityRules;
+import com.wakefield.wex.protocol.control.PartitionRules;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -28,6 +29,9 @@ public final class PriceBands {
     private int reference;
     private int lowerBand;
     private int upperBand;
+
+    /** The reference from before its first move since the mean was last empty, or 0 without such a move. */
+    private int referenceBeforeMean;
 
     private long referenceNs;
     private long bucketEndNs;
@@ -68,6 +72,14 @@ public final class PriceBands {
         }
     }
 
+    /** Starts the mean with the auction that has just ended, which counts as one trade. */
+    public void addAuction(long firstTradeNumber, int price) {
+        if (isActive()) {
+            mean.clear(firstTradeNumber - 1);
+            mean.addTrade(price);
+        }
+    }
+
     void activate() {
         boolean isUntradedPause = pausePrice != 0 && pauseTradeNumber == book.getHighestTradeNumber();
         setReference(isUntradedPause ? pausePrice : book.getLastOrReferencePrice());
@@ -75,6 +87,7 @@ public final class PriceBands {
         referenceNs = NOT_STARTED;
         bucketEndNs = NOT_STARTED;
         limitStateNs = NOT_STARTED;
+        referenceBeforeMean = 0;
         pausePrice = 0;
     }
 
@@ -93,19 +106,27 @@ public final class PriceBands {
     }
 
     /** Call this after the book has removed the trade. */
-    void removeTrade(long tradeNumber, int price, int quantity) {
+    void removeTrade(long tradeNumber, int price, boolean isRemovedFromMean, PartitionRules partitionRules) {
         pausePrice = 0;
-        if (isEligible(quantity)) {
+        if (!isActive()) {
+            return;
+        }
+        if (isRemovedFromMean) {
             mean.removeTrade(tradeNumber, price);
         }
-        if (isActive()) {
-            setReference(mean.getMean() == 0 ? book.getLastOrReferencePrice() : mean.getMean());
-            referenceNs = NOT_STARTED;
+        if (mean.getMean() != 0) {
+            moveToMean(partitionRules);
+        } else {
+            int roundLotPrice = referenceBeforeMean != 0 ? referenceBeforeMean : reference;
+            boolean skipsLastPrice = book.isLastPriceOfOddLot() && partitionRules.revertsBrokenTrades();
+            setReference(skipsLastPrice ? roundLotPrice : book.getLastOrReferencePrice());
+            referenceBeforeMean = 0;
         }
+        referenceNs = NOT_STARTED;
     }
 
     /** Moves the bands if that is due. Returns true if the symbol has to pause instead. */
-    boolean advanceTime(long timeNs, VolatilityRules rules) {
+    boolean advanceTime(long timeNs, VolatilityRules rules, PartitionRules partitionRules) {
         long bucketNs = MILLISECONDS.toNanos(rules.meanMs()) / VolatilityRules.MEAN_BUCKET_COUNT;
         referenceNs = referenceNs == NOT_STARTED ? timeNs : referenceNs;
         bucketEndNs = bucketEndNs == NOT_STARTED ? timeNs + bucketNs : bucketEndNs;
@@ -113,11 +134,12 @@ public final class PriceBands {
             long bucketCount = 1 + (timeNs - bucketEndNs) / bucketNs;
             mean.startBuckets(bucketCount, book.getHighestTradeNumber());
             bucketEndNs += bucketCount * bucketNs;
+            referenceBeforeMean = mean.getMean() == 0 ? 0 : referenceBeforeMean;
         }
         int limitPrice = findLimitPrice();
         if (limitPrice == 0) {
             limitStateNs = NOT_STARTED;
-            moveIfDue(timeNs, rules);
+            moveIfDue(timeNs, rules, partitionRules);
             return false;
         }
         limitStateNs = limitStateNs == NOT_STARTED ? timeNs : limitStateNs;
@@ -138,10 +160,11 @@ public final class PriceBands {
             output.writeLong(bucketEndNs);
             output.writeLong(limitStateNs);
             mean.write(output);
+            output.writeInt(referenceBeforeMean);
         }
     }
 
-    public void read(DataInput input) throws IOException {
+    public void read(DataInput input, int formatVersion) throws IOException {
         int storedReference = input.readInt();
         pausePrice = input.readInt();
         pauseTradeNumber = input.readLong();
@@ -151,21 +174,29 @@ public final class PriceBands {
             bucketEndNs = input.readLong();
             limitStateNs = input.readLong();
             mean.read(input);
+            referenceBeforeMean = formatVersion >= SnapshotCodec.RULES_5_FORMAT_VERSION ? input.readInt() : 0;
         }
     }
 
     private boolean isEligible(long quantity) {
-        return isActive() && quantity >= MarketRules.computeRoundLot(book.getReferencePrice());
+        return isActive() && book.isRoundLot(quantity);
     }
 
-    private void moveIfDue(long timeNs, VolatilityRules rules) {
+    private void moveIfDue(long timeNs, VolatilityRules rules, PartitionRules partitionRules) {
         int meanPrice = mean.getMean();
         if (meanPrice != 0
                 && 100L * Math.abs(meanPrice - reference) >= reference
                 && timeNs - referenceNs >= MILLISECONDS.toNanos(rules.holdMs())) {
-            setReference(meanPrice);
+            moveToMean(partitionRules);
             referenceNs = timeNs;
         }
+    }
+
+    private void moveToMean(PartitionRules partitionRules) {
+        if (referenceBeforeMean == 0 && partitionRules.revertsBrokenTrades()) {
+            referenceBeforeMean = reference;
+        }
+        setReference(mean.getMean());
     }
 
     /** Returns the band at which a round lot is bid or offered, or 0. */

@@ -6,6 +6,7 @@ import com.wakefield.wex.matching.OrderBook;
 import com.wakefield.wex.matching.ReportWriter;
 import com.wakefield.wex.matching.book.Book;
 import com.wakefield.wex.protocol.auction.VolatilityRules;
+import java.util.Map;
 
 /** Starts and ends each {@link ShortSaleRestriction}. A change is an event, unless a trade or a break causes it. */
 public final class ShortSaleControl {
@@ -24,7 +25,16 @@ public final class ShortSaleControl {
         return rules.testsShortSales() ? (int) (book.getReferencePrice() * 9L / 10) : 0;
     }
 
-    /** Call this after a listing, a change of the reference price, or a change of whether short sales are tested. */
+    public void onReferencePriceChanged(OrderBook book) {
+        if (book.shortSales.triggerCount > 0 && state.rules.revertsBrokenTrades()) {
+            book.shortSales.earlierTriggerPrices.putIfAbsent(book.getHighestTradeNumber(), book.shortSaleTriggerPrice);
+            book.shortSaleTriggerPrice = computeTriggerPrice(book, state.bandedBooks.rules);
+        } else {
+            restartTest(book);
+        }
+    }
+
+    /** Call this after a listing, or a change of whether short sales are tested. */
     public void restartTest(OrderBook book) {
         ShortSaleRestriction restriction = book.shortSales;
         boolean isTested = state.bandedBooks.rules.testsShortSales();
@@ -32,6 +42,7 @@ public final class ShortSaleControl {
         restriction.isFinal = restriction.isTriggeredToday() && isTested;
         restriction.isFromPreviousDay &= isTested;
         restriction.triggerCount = 0;
+        restriction.earlierTriggerPrices.clear();
         restriction.previousTradeNumber = book.getHighestTradeNumber();
         book.shortSaleTriggerPrice = computeTriggerPrice(book, state.bandedBooks.rules);
         if (ends) {
@@ -57,7 +68,9 @@ public final class ShortSaleControl {
 
     public void onTradeBroken(OrderBook book, long tradeNumber, int price) {
         ShortSaleRestriction restriction = book.shortSales;
-        if (price <= book.shortSaleTriggerPrice && tradeNumber > restriction.previousTradeNumber) {
+        Map.Entry<Long, Integer> earlier = restriction.earlierTriggerPrices.ceilingEntry(tradeNumber);
+        int triggerPrice = earlier == null ? book.shortSaleTriggerPrice : earlier.getValue();
+        if (price <= triggerPrice && tradeNumber > restriction.previousTradeNumber) {
             restriction.triggerCount--;
             if (!restriction.isTriggeredToday()) {
                 publishChange(book);

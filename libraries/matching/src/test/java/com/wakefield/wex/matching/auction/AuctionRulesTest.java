@@ -3,9 +3,12 @@ package com.wakefield.wex.matching.auction;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.matching.EngineFixture;
 import com.wakefield.wex.protocol.MarketStatus;
+import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.auction.AuctionInputs;
+import com.wakefield.wex.protocol.auction.AuctionRules;
 import com.wakefield.wex.protocol.auction.HaltReason;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
@@ -15,8 +18,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Examples of docs/auctions.md. The reference price of both symbols is $10.00. */
-class AuctionRulesTest extends EngineFixture {
+/** Examples of docs/auctions.md. */
+class AuctionRulesTest extends AuctionFixture {
     @Test
     void shouldOpenAtOnePriceAndCancelWhatWaitedInVain() {
         sendInput(AuctionInputs.encodePreOpen());
@@ -65,6 +68,76 @@ class AuctionRulesTest extends EngineFixture {
     }
 
     @Test
+    void shouldExtendWhileOnlyTheAuctionCollarKeepsAMarketOrderFromFilling() {
+        sendInput(AuctionInputs.encodePreOpen());
+        enterMarketOrder(Side.BUY, 1, 500, TimeInForce.DAY, Attributes.NONE);
+        enterSell(1, 100, "10.00");
+        enterSell(2, 600, "11.50");
+
+        assertThat(openAndRunStep()).isEmpty();
+        runStepAt(0);
+        assertThat(runStepAt(10)).endsWith("FILLED #1 400@11.50 leaves=0", "FILLED #2 400@11.50 leaves=200");
+    }
+
+    @Test
+    void shouldNotExtendForAMarketOrderThatThePriceCollarStops() {
+        sendInput(ControlInputs.encodeSymbolRules(ACME, Prices.parse("10"), 1_400));
+        sendInput(AuctionInputs.encodePreOpen());
+        enterMarketOrder(Side.BUY, 1, 500, TimeInForce.DAY, Attributes.NONE);
+        enterSell(1, 100, "10.00");
+        enterSell(2, 600, "11.50");
+
+        assertThat(openAndRunStep()).endsWith("CANCELED #1 400@0.00 leaves=0 UNFILLED_REMAINDER");
+    }
+
+    @Test
+    void shouldAdvanceTheSequenceWheneverTheImbalanceChangesWithoutAnOrder() {
+        sendInput(AuctionInputs.encodePreOpen());
+        enterBuy(1, 100, "13.00");
+        enterSell(1, 100, "11.50");
+
+        assertImbalanceEvent(this::openAndRunStep, "OPENING 100@11.50 surplus 0");
+        assertImbalanceEvent(
+                () -> sendInput(AuctionInputs.encodeRules(new AuctionRules(100, 10_000))),
+                "OPENING 0@0.00 surplus 100");
+        assertImbalanceEvent(
+                () -> sendInput(ControlInputs.encodeReferencePrice(ACME, Prices.parse("12"))),
+                "OPENING 100@12.00 surplus 0");
+    }
+
+    @Test
+    void shouldLetTheMarketsResumptionAdvanceItsOwnAuctionsButNotOneSetForASymbol() {
+        sendInput(AuctionInputs.encodeHalt(BOLT, HaltReason.NEWS_PENDING));
+        sendInput(AuctionInputs.encodeResumption(BOLT, 100_000));
+        for (int delayMs : List.of(3_000_000, 3_000)) {
+            sendInput(AuctionInputs.encodeHalt(Symbols.ALL, HaltReason.OPERATIONAL));
+            sendInput(AuctionInputs.encodeResumption(Symbols.ALL, delayMs));
+            runStepAt(0);
+        }
+
+        runStepAt(3);
+        assertThat(engine.findBook(ACME).getStatus()).isEqualTo(MarketStatus.OPEN);
+        assertThat(engine.findBook(BOLT).getStatus()).isEqualTo(MarketStatus.REOPENING);
+        runStepAt(100);
+        assertThat(engine.findBook(BOLT).getStatus()).isEqualTo(MarketStatus.OPEN);
+    }
+
+    @Test
+    void shouldNotCountTheTimeOfAHaltAsCollection() {
+        sendInput(AuctionInputs.encodeHalt(Symbols.ALL, HaltReason.OPERATIONAL));
+        sendInput(AuctionInputs.encodeHalt(ACME, HaltReason.NEWS_PENDING));
+        sendInput(AuctionInputs.encodeResumption(ACME, 60_000));
+        runStepAt(0);
+        runStepAt(100);
+        sendInput(AuctionInputs.encodeResumption(Symbols.ALL, 0));
+
+        runStepAt(159);
+        assertThat(engine.findBook(ACME).getStatus()).isEqualTo(MarketStatus.REOPENING);
+        runStepAt(160);
+        assertThat(engine.findBook(ACME).getStatus()).isEqualTo(MarketStatus.OPEN);
+    }
+
+    @Test
     void shouldReopenByTheJournaledTimeWhateverTheWallClock() {
         enterBuy(1, 100, "10.00");
         sendInput(AuctionInputs.encodeHalt(ACME, HaltReason.NEWS_PENDING));
@@ -99,22 +172,25 @@ class AuctionRulesTest extends EngineFixture {
         setLimits(MAX_OPEN_ORDERS, 1);
         sendInput(AuctionInputs.encodeHalt(ACME, HaltReason.VOLATILITY));
         sendInput(AuctionInputs.encodeResumption(ACME, 1));
-        LongStream.rangeClosed(1, 3).forEach(orderId -> enterBuy(orderId, 100, "10.00"));
-        enterSell(1, 250, "10.00");
+        int lastBuyId = AuctionRules.ACTIONS_PER_DEFERRED_CANCEL + 3;
+        LongStream.rangeClosed(1, lastBuyId).forEach(orderId -> enterBuy(orderId, 100, "10.00"));
+        enterSell(1, 100 * lastBuyId - 50, "10.00");
         runStepAt(0);
         assertThat(runStepAt(1)).as("the step that finds the price").isEmpty();
         assertThat(runStepAt(1)).hasSize(2);
 
-        assertThat(cancelBuy(3, 0)).isEmpty();
-        assertThat(massCancelBuys(4, ACME)).isEmpty();
+        assertThat(cancelBuy(lastBuyId, 0))
+                .hasSize(2 * AuctionRules.ACTIONS_PER_DEFERRED_CANCEL)
+                .allMatch(report -> report.startsWith("FILLED"));
+        assertThat(massCancelBuys(20, ACME)).isEmpty();
         assertThat(enterSell(2, 1, "10.00")).containsExactly("BUSY #2");
         enterOrder(BOLT, Side.SELL, 3, 1, "10.00", TimeInForce.DAY);
-        assertThat(enterOrder(BOLT, Side.BUY, 5, 1, "10.00", TimeInForce.IOC)).endsWith("FILLED #5 1@10.00 leaves=0");
+        assertThat(enterOrder(BOLT, Side.BUY, 21, 1, "10.00", TimeInForce.IOC)).endsWith("FILLED #21 1@10.00 leaves=0");
 
-        assertThat(runStepAt(1)).startsWith("FILLED #2 100@10.00 leaves=0");
-        assertThat(runStepAt(1)).startsWith("FILLED #3 50@10.00 leaves=50");
-        assertThat(runStepAt(1)).containsExactly("CANCELED #3 50@10.00 leaves=0");
-        assertThat(continueMassCancel()).containsExactly("MASS_CANCELED #4 count=0");
+        assertThat(runStepAt(1)).startsWith("FILLED #18 100@10.00 leaves=0");
+        assertThat(runStepAt(1)).startsWith("FILLED #19 50@10.00 leaves=50");
+        assertThat(runStepAt(1)).containsExactly("CANCELED #19 50@10.00 leaves=0");
+        assertThat(continueMassCancel()).containsExactly("MASS_CANCELED #20 count=0");
     }
 
     @Test
@@ -135,13 +211,11 @@ class AuctionRulesTest extends EngineFixture {
                 .containsExactly("REJECTED #1 INVALID_TIME_IN_FORCE");
     }
 
-    private List<String> openAndRunStep() {
-        sendInput(ControlInputs.encodeMarketHours(true));
-        return sendInput(AuctionInputs.encodeStep());
-    }
-
-    private List<String> runStepAt(int second) {
-        sendInput(AuctionInputs.encodeTimer(SECONDS.toNanos(second)));
-        return sendInput(AuctionInputs.encodeStep());
+    private void assertImbalanceEvent(Runnable change, String expectedImbalance) {
+        long previousSequence = engine.findBook(ACME).getSymbolSequence();
+        assertThat(describeImbalance()).isNotEqualTo(expectedImbalance);
+        change.run();
+        assertThat(describeImbalance()).isEqualTo(expectedImbalance);
+        assertThat(engine.findBook(ACME).getSymbolSequence()).isEqualTo(previousSequence + 1);
     }
 }

@@ -3,6 +3,7 @@ package com.wakefield.wex.matching.hidden;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.matching.EngineFixture;
+import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.auction.AuctionInputs;
 import com.wakefield.wex.protocol.codec.Side;
@@ -75,6 +76,20 @@ class HiddenSharesTest extends EngineFixture {
 
         assertThat(enterImmediateSell(1, 400)).endsWith("CANCELED #1 900@10.00 leaves=0 SWEEP_LIMIT");
         assertThat(enterSell(2, 900, "10.00")).endsWith("CANCELED #2 600@10.00 leaves=0 SWEEP_LIMIT");
+    }
+
+    @Test
+    void shouldChargeTheSlicesThatAShallowSweepRenewsToItsSender() {
+        int sweepLimit = 25_000;
+        int sliceCount = sweepLimit / MarketRules.FREE_SWEEP_DIVISOR;
+        setLimits(1_000, sweepLimit);
+        enterBid(1, 999_999_999, 100);
+        int sweepCount = sweepLimit / (sliceCount - 1) + 1;
+        for (int orderId = 1; orderId <= sweepCount; orderId++) {
+            assertThat(enterSell(orderId, 100 * sliceCount, "10.00")).hasSize(1 + 2 * sliceCount);
+        }
+
+        assertThat(enterSell(9_999, 100, "10.00")).containsExactly("BUSY #9999");
     }
 
     @Test

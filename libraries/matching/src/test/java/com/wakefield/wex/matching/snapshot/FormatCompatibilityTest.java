@@ -25,10 +25,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * The resources and checksums come from the matchers of commits d91f78b, fbfc45e and d7052dd. The first journal has
- * trades with the orders of unfinished mass cancels and sells that only the book values above their notional limit, and
- * then random inputs. The second has a case of each difference between rules 2 and 3 before its random inputs. The
- * third is random.
+ * The resources and checksums come from the matchers of commits d91f78b, fbfc45e, d7052dd and c99d415. The first
+ * journal has trades with the orders of unfinished mass cancels and sells that only the book values above their
+ * notional limit, and then random inputs. The second has a case of each difference between rules 2 and 3 before its
+ * random inputs. The third is random. So is the fourth, whose snapshot has a running auction and price bands.
  */
 class FormatCompatibilityTest {
     private static final int INPUT_COUNT_AT_SNAPSHOT = 2_213;
@@ -47,7 +47,7 @@ class FormatCompatibilityTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2,4015503499", "3,3032270954"})
+    @CsvSource({"2,4015503499", "3,3032270954", "4,2726753764"})
     void shouldReplayAJournalOfALaterReleaseToTheSameReports(int version, long expectedCrc) throws IOException {
         for (InputHandler handler : List.of(engine, new ReferenceExchange(ReportCopy.createRecorder(reports)))) {
             reports.clear();
@@ -58,7 +58,7 @@ class FormatCompatibilityTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2,1145", "3,5136"})
+    @CsvSource({"2,1145", "3,5136", "4,2908"})
     void shouldReachOneStateFromAReleasedSnapshotAndFromItsJournal(int version, int inputCountAtSnapshot)
             throws IOException {
         Snapshots.read(engine, readResource("rules-" + version + "/snapshot.gz"));

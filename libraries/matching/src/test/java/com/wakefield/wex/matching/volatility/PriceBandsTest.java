@@ -8,6 +8,7 @@ import com.wakefield.wex.matching.OrderBook;
 import com.wakefield.wex.matching.PendingWork;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.auction.AuctionInputs;
 import com.wakefield.wex.protocol.auction.HaltReason;
 import com.wakefield.wex.protocol.codec.Side;
@@ -134,6 +135,50 @@ class PriceBandsTest extends EngineFixture {
         sendInput(encodeBreak(1_007));
 
         assertThat(formatBands()).isEqualTo("9.41-10.40");
+    }
+
+    @Test
+    void shouldNotRevealAHiddenOrderBeyondABandInTheReasonOfACancel() {
+        enterOrder(Side.SELL, 1, 100, "10.51", TimeInForce.DAY, Attributes.NONE.withDisplayQuantity(0));
+
+        assertThat(enterOrder(ACME, Side.BUY, 1, 1, "11.00", TimeInForce.IOC))
+                .last()
+                .asString()
+                .endsWith("UNFILLED_REMAINDER");
+        assertThat(enterOrder(ACME, Side.BUY, 2, 1, "11.00", TimeInForce.FOK))
+                .last()
+                .asString()
+                .endsWith("UNFILLED_REMAINDER");
+    }
+
+    @Test
+    void shouldCountTheOpeningAuctionAsOneTradeUntilAllOfItIsBroken() {
+        sendInput(AuctionInputs.encodePreOpen());
+        trade(100, "10.00");
+        trade(100, "10.00");
+        sendInput(ControlInputs.encodeMarketHours(true));
+        sendInput(AuctionInputs.encodeStep());
+        trade(100, "10.40");
+        setTime(1);
+        setTime(31);
+        assertThat(getBook().getBandReference()).isEqualTo(Prices.parse("10.20"));
+
+        sendInput(encodeBreak(2_007));
+        assertThat(getBook().getBandReference()).isEqualTo(Prices.parse("10.20"));
+        sendInput(encodeBreak(1_007));
+        assertThat(getBook().getBandReference()).isEqualTo(Prices.parse("10.40"));
+    }
+
+    @Test
+    void shouldNotMoveTheBandsToAnOddLotAfterABreak() {
+        trade(100, "10.40");
+        setTime(30);
+        trade(1, "10.49");
+        assertThat(formatBands()).isEqualTo("9.88-10.92");
+
+        sendInput(encodeBreak(1_007));
+
+        assertThat(formatBands()).isEqualTo("9.50-10.50");
     }
 
     private void trade(int quantity, String price) {

@@ -50,6 +50,20 @@ class ShortSaleRestrictionTest extends EngineFixture {
     }
 
     @Test
+    void shouldJudgeABrokenTradeByTheReferencePriceOfItsTime() {
+        enableTest();
+        enterBuy(1, 1, "9.50");
+        enterBuy(2, 1, "8.50");
+        enterSell(1, 2, "8.50");
+        sendInput(ControlInputs.encodeReferencePrice(ACME, Prices.parse("20")));
+
+        sendInput(encodeBreak(1_007));
+        assertThat(engine.findBook(ACME).shortSales.isTriggeredToday()).isTrue();
+        sendInput(encodeBreak(2_007));
+        assertThat(engine.findBook(ACME).shortSales.isInEffect()).isFalse();
+    }
+
+    @Test
     void shouldContinueARestrictionForOneDayOnly() {
         enableTest();
         enterBuy(1, 100, "10.00");

@@ -21,6 +21,15 @@ public record AuctionRules(int collarBasisPoints, int extensionMs) {
     /** Reading this many price levels takes about as long as a trade, and counts like one. */
     public static final int LEVELS_PER_ACTION = 4;
 
+    /** Checking this many orders against an auction's price counts like one trade. */
+    public static final int ORDERS_PER_ACTION = 8;
+
+    /** How often an auction checks its orders against its price. A further check is against its whole collar. */
+    public static final int MAX_EXACT_SCREENINGS = 2;
+
+    /** The actions of the running auction that each cancel does which has to wait for it. */
+    public static final int ACTIONS_PER_DEFERRED_CANCEL = 16;
+
     /** What each auction adds to the size of a step, so that a step has a bounded number of empty ones. */
     public static final int STEP_SIZE_PER_AUCTION = 8;
 

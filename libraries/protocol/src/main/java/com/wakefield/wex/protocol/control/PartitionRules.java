@@ -91,4 +91,50 @@ public record PartitionRules(int version, int maxOpenOrdersPerSession, int maxOp
     public boolean hasAuctionOrders() {
         return version >= 4;
     }
+
+    /**
+     * Before version 5, a cancel that waits for an auction does not advance it, and the symbol accepts orders while its
+     * covered ones are removed. Only day limit orders extend an auction, it checks no order again, and it does not
+     * count for the bands' mean.
+     */
+    public boolean hasVersion5Auctions() {
+        return version >= 5;
+    }
+
+    /** Before version 5, a sell that waits for an auction is valued at its limit price alone. */
+    public boolean valuesWaitingSells() {
+        return version >= 5;
+    }
+
+    /** Before version 5, hidden shares count for a closing imbalance, and for the reason of a canceled remainder. */
+    public boolean concealsHiddenShares() {
+        return version >= 5;
+    }
+
+    /**
+     * Before version 5, an extension, a reference price or a new auction collar changes an imbalance without an event.
+     */
+    public boolean hasImbalanceEvents() {
+        return version >= 5;
+    }
+
+    /**
+     * Before version 5, the market's resumption only postpones an auction, and an auction's time runs during a halt.
+     */
+    public boolean hasSuspendableTimers() {
+        return version >= 5;
+    }
+
+    /**
+     * Before version 5, a new reference price keeps a break from lifting Rule 201, and a break can make an odd lot's
+     * price the band reference.
+     */
+    public boolean revertsBrokenTrades() {
+        return version >= 5;
+    }
+
+    /** Before version 5, the free depth of a sweep also covers the slices that it renews. */
+    public boolean chargesRenewedSlices() {
+        return version >= 5;
+    }
 }

@@ -99,6 +99,11 @@ final class MassCancel {
         return true;
     }
 
+    /** Call this after a step that has not finished the mass cancel. */
+    boolean isHeldUpByAuction() {
+        return books.get(bookIndex).isInAuction();
+    }
+
     private static long getIdBound(OrderInputDecoder input, ReferenceSession session) {
         long belowOwnId = Math.max(1, input.request().orderId()) - 1;
         return input.firstLoginNumber() == 0

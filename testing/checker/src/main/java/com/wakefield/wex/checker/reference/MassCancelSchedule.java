@@ -1,5 +1,6 @@
 package com.wakefield.wex.checker.reference;
 
+import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Reason;
 import java.util.Collections;
@@ -15,10 +16,12 @@ import org.jspecify.annotations.Nullable;
 final class MassCancelSchedule {
     private final Reporter reporter;
     private final List<ReferenceBook> books;
+    private final ReferenceAuctionSchedule auctions;
     private final Set<ReferenceSession> waitingSessions = new HashSet<>();
     private long lastRank;
 
-    MassCancelSchedule(Reporter reporter, List<ReferenceBook> books) {
+    MassCancelSchedule(Reporter reporter, List<ReferenceBook> books, ReferenceAuctionSchedule auctions) {
+        this.auctions = auctions;
         this.reporter = reporter;
         this.books = books;
     }
@@ -87,6 +90,8 @@ final class MassCancelSchedule {
         Deque<MassCancel> massCancels = session.unfinishedMassCancels;
         if (massCancels.getFirst().runStep()) {
             massCancels.removeFirst();
+        } else if (massCancels.getFirst().isHeldUpByAuction()) {
+            auctions.continueForRequest(MarketRules.MASS_CANCEL_STEP_SIZE);
         }
         if (massCancels.isEmpty()) {
             waitingSessions.remove(session);

@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingInt;
 import static java.util.Comparator.comparingLong;
 
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.TimeInForce;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -38,6 +39,16 @@ final class ReferenceAuction {
         DISPLAYED,
         RESERVE,
         HIDDEN
+    }
+
+    /** What an auction keeps from its sequencing. */
+    record Terms(boolean isClosing, int reference, long collarWidth) {
+        List<ReferenceOrder> listOrders(ReferenceBook book) {
+            TimeInForce ownTimeInForce = isClosing ? TimeInForce.ON_CLOSE : TimeInForce.ON_OPEN;
+            return book.listOrders().stream()
+                    .filter(order -> order.timeInForce == TimeInForce.DAY || order.timeInForce == ownTimeInForce)
+                    .toList();
+        }
     }
 
     /** The shares of one order that rank together. */
@@ -111,6 +122,34 @@ final class ReferenceAuction {
         OptionalInt bestBid = findBestRemainingPrice(buys);
         OptionalInt bestOffer = findBestRemainingPrice(sells);
         return bestBid.isPresent() && bestOffer.isPresent() && bestBid.getAsInt() >= bestOffer.getAsInt();
+    }
+
+    /**
+     * Returns whether an unfilled buy and sell would trade at some price, within the price collar for a market order.
+     */
+    boolean leavesOrdersCrossed(ReferenceBook book) {
+        List<ReferenceOrder> unfilledBuys = listUnfilledOrders(buys);
+        List<ReferenceOrder> unfilledSells = listUnfilledOrders(sells);
+        return acceptsBestLimit(unfilledBuys, unfilledSells, book)
+                || acceptsBestLimit(unfilledSells, unfilledBuys, book);
+    }
+
+    private List<ReferenceOrder> listUnfilledOrders(List<Interest> interests) {
+        return interests.stream()
+                .filter(interest -> getUnfilledQuantity(interest) > 0)
+                .map(Interest::order)
+                .toList();
+    }
+
+    private static boolean acceptsBestLimit(
+            List<ReferenceOrder> orders, List<ReferenceOrder> oppositeOrders, ReferenceBook book) {
+        return oppositeOrders.stream()
+                .filter(opposite -> opposite.price != 0)
+                .limit(1)
+                .anyMatch(best -> orders.stream()
+                        .anyMatch(order -> order.price == 0
+                                ? book.getCollar(order.side).test(best.price)
+                                : order.acceptsPrice(best.price)));
     }
 
     private static Candidate chooseCandidate(List<Candidate> candidates, int reference) {

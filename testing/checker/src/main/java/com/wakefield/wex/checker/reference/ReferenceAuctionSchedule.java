@@ -10,14 +10,13 @@ import com.wakefield.wex.protocol.auction.HaltReason;
 import com.wakefield.wex.protocol.auction.Imbalance;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.TimeInForce;
-import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Decides when each symbol of the reference book has an auction, and reports it in steps. */
 final class ReferenceAuctionSchedule {
@@ -31,8 +30,8 @@ final class ReferenceAuctionSchedule {
     private final Reporter reporter;
     private final Map<ReferenceBook, Pending> pendingAuctions = new HashMap<>();
 
-    /** The actions that remain of the auction that has been sequenced. */
-    private final Queue<Runnable> remainingActions = new ArrayDeque<>();
+    /** The auction that has been sequenced, but not wholly reported. */
+    private @Nullable ReferenceAuctionRun run;
 
     private long timeNs;
 
@@ -41,14 +40,23 @@ final class ReferenceAuctionSchedule {
         final AuctionType type;
         HaltReason reason = HaltReason.NONE;
         int extensionCount;
-        long dueNs;
-
-        /** A duration that the next timer input starts. */
-        int delayMs;
+        Wait symbolWait = new Wait();
+        Wait marketWait = new Wait();
 
         Pending(AuctionType type) {
             this.type = type;
         }
+
+        boolean hasElapsed() {
+            return Stream.of(symbolWait, marketWait).allMatch(wait -> wait.delayMs == 0 && wait.remainingNs == 0);
+        }
+    }
+
+    private static final class Wait {
+        long remainingNs;
+
+        /** A duration that the next timer input starts. */
+        int delayMs;
     }
 
     ReferenceAuctionSchedule(ReferenceMarket market, Reporter reporter) {
@@ -65,13 +73,16 @@ final class ReferenceAuctionSchedule {
     }
 
     void advanceTime(long newTimeNs) {
-        timeNs = Math.max(timeNs, newTimeNs);
-        for (Pending pending : pendingAuctions.values()) {
-            if (pending.delayMs > 0) {
-                pending.dueNs = Math.max(pending.dueNs, timeNs + MILLISECONDS.toNanos(pending.delayMs));
-                pending.delayMs = 0;
+        long elapsedNs = Math.max(0, newTimeNs - timeNs);
+        timeNs += elapsedNs;
+        pendingAuctions.forEach((book, pending) -> {
+            boolean isSuspended = isVersion5() && market.getStatus(book.getSymbol()) != MarketStatus.OPEN;
+            for (Wait wait : List.of(pending.symbolWait, pending.marketWait)) {
+                wait.remainingNs =
+                        Math.max(wait.remainingNs - (isSuspended ? 0 : elapsedNs), MILLISECONDS.toNanos(wait.delayMs));
+                wait.delayMs = 0;
             }
-        }
+        });
     }
 
     /** The end of the market's halt does not advance an auction that an operator has set for one symbol. */
@@ -79,8 +90,17 @@ final class ReferenceAuctionSchedule {
         Pending pending = pendingAuctions.computeIfAbsent(book, unused -> new Pending(AuctionType.REOPENING));
         pending.reason = reason;
         pending.extensionCount = 0;
-        pending.dueNs = endsOwnHalt ? 0 : pending.dueNs;
-        pending.delayMs = endsOwnHalt ? delayMs : Math.max(delayMs, pending.delayMs);
+        pending.symbolWait = endsOwnHalt ? new Wait() : pending.symbolWait;
+        pending.marketWait = new Wait();
+        Wait wait = endsOwnHalt || !isVersion5() ? pending.symbolWait : pending.marketWait;
+        wait.delayMs = Math.max(delayMs, wait.delayMs);
+    }
+
+    /** Counts an event for a change of the terms of the next auction of {@code book}, if the feeds show that. */
+    void recordImbalanceEvent(ReferenceBook book) {
+        if (isVersion5() && (book.isCollecting() || awaitsClose(book)) && !book.isInAuction()) {
+            book.recordEvent();
+        }
     }
 
     /** Call this before the market is marked as closed. */
@@ -125,7 +145,15 @@ final class ReferenceAuctionSchedule {
 
     /** Makes {@code answer} the last action of the auction that has been sequenced. */
     void deferAnswer(Runnable answer) {
-        remainingActions.add(answer);
+        Objects.requireNonNull(run).deferredAnswers.add(answer);
+    }
+
+    /** Does the actions of a request that waits for the auction that has been sequenced. */
+    void continueForRequest(int actionCount) {
+        if (isVersion5()) {
+            reporter.setAnswer(0, 0);
+            continueAuction(actionCount);
+        }
     }
 
     void runStep() {
@@ -135,7 +163,7 @@ final class ReferenceAuctionSchedule {
                 && (reporter.auctionBook != null || findDueBook().isPresent())) {
             if (reporter.auctionBook == null) {
                 ReferenceBook book = findDueBook().orElseThrow();
-                int removedCount = removeCoveredOrders(book, stepSize);
+                int removedCount = isVersion5() ? 0 : ReferenceAuctionRun.removeCoveredOrders(book, stepSize, reporter);
                 if (removedCount == stepSize) {
                     return;
                 }
@@ -152,30 +180,53 @@ final class ReferenceAuctionSchedule {
 
     /** Does up to {@code maxCount} actions of the auction that has been sequenced, if any, and returns their number. */
     int continueAuction(int maxCount) {
-        int count = 0;
-        while (count < maxCount && !remainingActions.isEmpty()) {
-            remainingActions.remove().run();
-            count++;
+        ReferenceAuctionRun current = run;
+        if (current == null) {
+            return 0;
         }
-        ReferenceBook book = reporter.auctionBook;
-        if (book != null && remainingActions.isEmpty()) {
+        int count = current.doActions(maxCount);
+        if (current.isFinished()) {
+            ReferenceBook book = current.book;
+            long previousSequence = book.getSymbolSequence();
+            run = null;
             reporter.auctionBook = null;
             updateStatus(book);
+            if (book.getSymbolSequence() == previousSequence) {
+                recordImbalanceEvent(book);
+            }
+            current.addToBandMean();
         }
         return count;
     }
 
     /** Returns what the feeds show of the next auction of {@code book}. */
     Imbalance computeImbalance(ReferenceBook book) {
-        boolean awaitsClose = book.getStatus() == MarketStatus.OPEN && hasOnCloseOrders(book);
+        boolean awaitsClose = awaitsClose(book);
         Pending pending = awaitsClose ? new Pending(AuctionType.CLOSING) : pendingAuctions.get(book);
         Imbalance imbalance = new Imbalance();
         if (pending != null && (awaitsClose || book.isCollecting()) && book != reporter.auctionBook) {
-            ReferenceAuction.Candidate result = planAuction(book, pending).getResult();
+            ReferenceAuction.Terms terms = getTerms(book, pending);
+            List<ReferenceOrder> orders = terms.listOrders(book);
+            if (awaitsClose && isVersion5()) {
+                orders = orders.stream()
+                        .map(ReferenceOrder::copyWithoutHiddenShares)
+                        .filter(order -> order.openQuantity > 0)
+                        .toList();
+            }
+            ReferenceAuction.Candidate result =
+                    new ReferenceAuction(orders, terms.reference(), terms.collarWidth()).getResult();
             long quantity = result.getTradedQuantity();
             imbalance.set(pending.type, quantity == 0 ? 0 : result.price(), quantity, result.getSurplus());
         }
         return imbalance;
+    }
+
+    private boolean isVersion5() {
+        return reporter.rules.version() >= 5;
+    }
+
+    private static boolean awaitsClose(ReferenceBook book) {
+        return book.getStatus() == MarketStatus.OPEN && hasOnCloseOrders(book);
     }
 
     private Optional<ReferenceBook> findDueBook() {
@@ -189,63 +240,31 @@ final class ReferenceAuctionSchedule {
         if (pending == null || isPreOpen) {
             return false;
         }
-        boolean hasTimeElapsed = pending.delayMs == 0 && timeNs >= pending.dueNs;
-        return isClosing || (hasTimeElapsed && market.getStatus(book.getSymbol()) == MarketStatus.OPEN);
-    }
-
-    private int removeCoveredOrders(ReferenceBook book, int maxCount) {
-        List<ReferenceOrder> coveredOrders = book.listOrders().stream()
-                .filter(order -> MassCancel.findCovering(order, book, reporter) != null)
-                .sorted(Comparator.comparingInt((ReferenceOrder order) -> order.session)
-                        .thenComparingLong(order -> order.firstOrderId))
-                .limit(maxCount)
-                .toList();
-        for (ReferenceOrder order : coveredOrders) {
-            Objects.requireNonNull(MassCancel.findCovering(order, book, reporter))
-                    .removeOrder(book, order.firstOrderId);
-        }
-        return coveredOrders.size();
+        return isClosing || (pending.hasElapsed() && market.getStatus(book.getSymbol()) == MarketStatus.OPEN);
     }
 
     private void sequenceAuction(ReferenceBook book) {
         Pending pending = Objects.requireNonNull(pendingAuctions.get(book));
-        ReferenceAuction auction = planAuction(book, pending);
         reporter.auctionBook = book;
-        for (long count = auction.countReadLevels() / AuctionRules.LEVELS_PER_ACTION; count > 0; count--) {
-            remainingActions.add(() -> {});
-        }
-        if (pending.type != AuctionType.CLOSING && auction.leavesBookCrossed()) {
-            remainingActions.add(() -> {
-                pending.extensionCount++;
-                pending.delayMs = rules.extensionMs();
-            });
-            return;
-        }
-        remainingActions.add(() -> {
+        Runnable extension = () -> {
+            pending.extensionCount++;
+            pending.symbolWait.delayMs = rules.extensionMs();
+        };
+        Runnable completion = () -> {
             // Since the auction was sequenced, the close or another halt may have scheduled a further one.
-            if (pending.delayMs == 0 && timeNs >= pending.dueNs) {
+            if (pending.hasElapsed()) {
                 pendingAuctions.remove(book, pending);
             }
             updateStatus(book);
-        });
-        int price = auction.getResult().price();
-        for (ReferenceAuction.Trade trade : auction.getTrades()) {
-            remainingActions.add(() -> book.executeAuctionTrade(trade, price));
-        }
-        for (ReferenceOrder order : auction.listUnfilledWaitingOrders()) {
-            remainingActions.add(
-                    () -> book.cancelOrder(order.session, order.firstOrderId, 0, Reason.UNFILLED_REMAINDER));
-        }
+        };
+        run = new ReferenceAuctionRun(book, getTerms(book, pending), reporter, extension, completion);
     }
 
-    private ReferenceAuction planAuction(ReferenceBook book, Pending pending) {
-        TimeInForce ownTimeInForce = pending.type == AuctionType.CLOSING ? TimeInForce.ON_CLOSE : TimeInForce.ON_OPEN;
-        List<ReferenceOrder> orders = book.listOrders().stream()
-                .filter(order -> order.timeInForce == TimeInForce.DAY || order.timeInForce == ownTimeInForce)
-                .toList();
+    private ReferenceAuction.Terms getTerms(ReferenceBook book, Pending pending) {
         int reference = Prices.roundDown(book.trades.getCenterPrice());
         long width = Math.max(AuctionRules.MIN_COLLAR_WIDTH, (long) reference * rules.collarBasisPoints() / 10_000);
-        return new ReferenceAuction(orders, reference, width << pending.extensionCount);
+        return new ReferenceAuction.Terms(
+                pending.type == AuctionType.CLOSING, reference, width << pending.extensionCount);
     }
 
     private static boolean hasOnCloseOrders(ReferenceBook book) {

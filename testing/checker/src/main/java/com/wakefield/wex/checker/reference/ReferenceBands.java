@@ -4,18 +4,28 @@ import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.auction.VolatilityRules;
 import com.wakefield.wex.protocol.codec.Side;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The price bands of one symbol during one period of continuous trading. */
 final class ReferenceBands {
     private static final long NS_PER_MS = 1_000_000;
+    private static final long AUCTION_MATCH_ID = 0;
 
     private final int tier;
     private final int previousClose;
     private final Map<Long, Trade> tradesByMatchId = new LinkedHashMap<>();
+    private final Set<Long> auctionMatchIds = new HashSet<>();
+
+    /** Those that the mean has replaced since it was last empty. */
+    private final List<Integer> earlierReferences = new ArrayList<>();
+
     private long priceSum;
     private int reference;
     private long bucketNumber;
@@ -63,16 +73,32 @@ final class ReferenceBands {
         }
     }
 
-    void breakTrade(long matchId, int lastPrice) {
-        Trade trade = tradesByMatchId.remove(matchId);
+    /** The auction counts as one trade, until all of {@code matchIds} are broken. */
+    void addAuction(List<Long> matchIds, int price) {
+        auctionMatchIds.addAll(matchIds);
+        tradesByMatchId.put(AUCTION_MATCH_ID, new Trade(price, bucketNumber));
+        priceSum += price;
+    }
+
+    void breakTrade(long matchId, ReferenceTrades trades, int rulesVersion) {
+        boolean endsAuction = auctionMatchIds.remove(matchId) && auctionMatchIds.isEmpty();
+        Trade trade = tradesByMatchId.remove(endsAuction ? AUCTION_MATCH_ID : matchId);
         priceSum -= trade == null ? 0 : trade.price;
-        reference = tradesByMatchId.isEmpty() ? lastPrice : getMean();
+        if (!tradesByMatchId.isEmpty()) {
+            moveReference(rulesVersion);
+        } else if (rulesVersion < 5 || !trades.isCenterTraded() || isRoundLot(trades.getLastQuantity())) {
+            reference = trades.getCenterPrice();
+        } else if (!earlierReferences.isEmpty()) {
+            reference = earlierReferences.get(0);
+        }
+        forgetMovesIfEmpty();
         referenceTimeNs = null;
     }
 
     /** Returns whether the limit state has lasted long enough for a pause. */
-    boolean advanceTime(long timeNs, VolatilityRules rules, boolean isInLimitState) {
+    boolean advanceTime(long timeNs, VolatilityRules rules, int rulesVersion, boolean isInLimitState) {
         removeOldTrades(timeNs, rules.meanMs() * NS_PER_MS / VolatilityRules.MEAN_BUCKET_COUNT);
+        forgetMovesIfEmpty();
         if (referenceTimeNs == null) {
             referenceTimeNs = timeNs;
         }
@@ -85,10 +111,23 @@ final class ReferenceBands {
         limitStateTimeNs = null;
         boolean isHeld = timeNs < referenceTimeNs + rules.holdMs() * NS_PER_MS;
         if (!isHeld && !tradesByMatchId.isEmpty() && Math.abs(getMean() - reference) * 100L >= reference) {
-            reference = getMean();
+            moveReference(rulesVersion);
             referenceTimeNs = timeNs;
         }
         return false;
+    }
+
+    private void moveReference(int rulesVersion) {
+        if (rulesVersion >= 5) {
+            earlierReferences.add(reference);
+        }
+        reference = getMean();
+    }
+
+    private void forgetMovesIfEmpty() {
+        if (tradesByMatchId.isEmpty()) {
+            earlierReferences.clear();
+        }
     }
 
     private void removeOldTrades(long timeNs, long bucketDurationNs) {

@@ -202,7 +202,7 @@ public final class ReferenceBook {
         if (cancelReason == Reason.NONE) {
             matchOrder(order, acceptsPrice);
             ReferenceOrder next = getOppositeSide(order).findFirstOrder();
-            boolean isStopped = next != null && order.acceptsPrice(next.price);
+            boolean isStopped = next != null && isStoppedAt(order, next.price);
             cancelReason = isStopped ? stopReason : Reason.UNFILLED_REMAINDER;
         }
         if (order.openQuantity == 0) {
@@ -313,9 +313,20 @@ public final class ReferenceBook {
                         (position, renewals) -> MassCancel.findCovering(position.order(), this, reporter) != null
                                 ? plan.addCoveredOrder(position.order())
                                 : plan.addPosition(position, findPrevention(position.order(), incoming), renewals));
-        plan.stopsAtProtection = nextPrice != null && incoming.acceptsPrice(nextPrice);
+        plan.stopsAtProtection = nextPrice != null && isStoppedAt(incoming, nextPrice);
         reporter.recordSweepDepth(plan.coveredOrders.size() + plan.otherOrders.size());
         return plan;
+    }
+
+    /**
+     * Returns whether a protection is named as the reason that {@code incoming} has not traded from {@code price} on.
+     */
+    private boolean isStoppedAt(ReferenceOrder incoming, int price) {
+        ReferenceLevels levels = getOppositeLevels(incoming);
+        Integer shownPrice = reporter.rules.version() < 5 || levels.findLevel(price) != null
+                ? Integer.valueOf(price)
+                : levels.findNextPrice(price);
+        return shownPrice != null && incoming.acceptsPrice(shownPrice);
     }
 
     private IntPredicate getAcceptedPrices(ReferenceOrder incoming) {
@@ -409,6 +420,7 @@ public final class ReferenceBook {
 
     private void executeTrade(ReferenceOrder resting, ReferenceOrder incoming) {
         int quantity = Math.min(resting.queuedQuantity, incoming.openQuantity);
+        reporter.renewedSliceCount += quantity == resting.queuedQuantity && quantity < resting.openQuantity ? 1 : 0;
         reduceRestingOrder(resting, quantity, quantity);
         resting.filledQuantity += quantity;
         incoming.openQuantity -= quantity;
@@ -428,7 +440,8 @@ public final class ReferenceBook {
         reporter.sendReport(order.attributes.with(Attribute.CONTRA_MEMBER, contraMember));
     }
 
-    void executeAuctionTrade(ReferenceAuction.Trade trade, int price) {
+    /** Returns the match ID. */
+    long executeAuctionTrade(ReferenceAuction.Trade trade, int price) {
         long matchId = recordTrade(price, trade.quantity());
         for (ReferenceAuction.Interest interest : List.of(trade.buy(), trade.sell())) {
             ReferenceOrder order = interest.order();
@@ -444,6 +457,7 @@ public final class ReferenceBook {
                     .liquidity(Liquidity.AUCTION);
             sendFill(order, (order.side == Side.BUY ? trade.sell() : trade.buy()).order());
         }
+        return matchId;
     }
 
     void breakTrade(List<ReportDecoder> fills) {
@@ -464,7 +478,7 @@ public final class ReferenceBook {
             reporter.sendReport(Attributes.copyFrom(fill));
         }
         shortSales.onBreak(fills.get(0).matchId());
-        volatility.onBreak(fills.get(0).matchId());
+        volatility.onBreak(fills.get(0).matchId(), reporter.rules.version());
     }
 
     /** Returns the match ID. */

@@ -12,6 +12,7 @@ import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.attribute.AttributeDecoder;
 import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.attribute.ShortSale;
+import com.wakefield.wex.protocol.auction.AuctionRules;
 import com.wakefield.wex.protocol.auction.Imbalance;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.BooleanType;
@@ -59,6 +60,11 @@ public final class ReferenceExchange implements InputHandler {
 
     public boolean needsAuctionStep() {
         return market.auctions.needsStep();
+    }
+
+    /** Returns the book whose auction has been sequenced but not wholly reported, or null. */
+    public @Nullable ReferenceBook findAuctionBook() {
+        return reporter.auctionBook;
     }
 
     public Imbalance computeImbalance(ReferenceBook book) {
@@ -120,6 +126,7 @@ public final class ReferenceExchange implements InputHandler {
             refuseRequest(input, ReportType.REJECTED, reason);
         } else {
             reporter.sweepDepth = 0;
+            reporter.renewedSliceCount = 0;
             executeRequest(input, book);
             chargeSweep(session);
         }
@@ -141,6 +148,7 @@ public final class ReferenceExchange implements InputHandler {
             }
             deferredCancel = null;
         });
+        market.auctions.continueForRequest(AuctionRules.ACTIONS_PER_DEFERRED_CANCEL);
     }
 
     private static boolean isDuplicate(OrderInputDecoder input, long mark) {
@@ -154,7 +162,8 @@ public final class ReferenceExchange implements InputHandler {
     }
 
     private void chargeSweep(ReferenceSession session) {
-        int charge = reporter.sweepDepth - getFreeDepth();
+        int sliceCharge = reporter.rules.version() >= 5 ? reporter.renewedSliceCount - 1 : 0;
+        int charge = Math.max(sliceCharge, reporter.sweepDepth - getFreeDepth());
         if (charge > 0) {
             session.debt = session.debt.addCharge(charge, reporter.getTimestampNs(), reporter.rules.maxSweepOrders());
             if (reporter.rules.version() < 3 || !isPartitionOverLimit()) {
@@ -242,7 +251,8 @@ public final class ReferenceExchange implements InputHandler {
         SessionRules rules = reporter.getSession(input.session()).rules;
         boolean isVersion3 = reporter.rules.version() >= 3;
         Reason reasonWithoutRules = isVersion3 ? Reason.SESSION_RULES_MISSING : Reason.NONE;
-        Reason reason = rules == null ? reasonWithoutRules : checkMemberRules(rules, request, book);
+        boolean isWaitingSell = side == Side.SELL && book.collectsOrder(timeInForce) && reporter.rules.version() >= 5;
+        Reason reason = rules == null ? reasonWithoutRules : checkMemberRules(rules, request, book, isWaitingSell);
         if (reason == Reason.NONE) {
             reason = checkSymbolRules(book, side, request.price());
         }
@@ -347,15 +357,16 @@ public final class ReferenceExchange implements InputHandler {
         reporter.setAnswer(input.request().requestId(), input.queuedUs());
     }
 
-    private Reason checkMemberRules(SessionRules rules, RequestDecoder request, ReferenceBook book) {
+    private Reason checkMemberRules(
+            SessionRules rules, RequestDecoder request, ReferenceBook book, boolean isWaitingSell) {
         if (market.blockedMemberIds.contains(rules.memberId())) {
             return Reason.KILL_SWITCH;
         }
         if (rules.maxOrderQuantity() != 0 && request.quantity() > rules.maxOrderQuantity()) {
             return Reason.QUANTITY_LIMIT;
         }
-        long notional =
-                (long) request.quantity() * (request.price() == 0 ? book.trades.getCenterPrice() : request.price());
+        int minPrice = request.price() == 0 || isWaitingSell ? book.trades.getCenterPrice() : 0;
+        long notional = (long) request.quantity() * Math.max(minPrice, request.price());
         return rules.maxOrderNotional() != 0 && notional > rules.maxOrderNotional()
                 ? Reason.NOTIONAL_LIMIT
                 : Reason.NONE;

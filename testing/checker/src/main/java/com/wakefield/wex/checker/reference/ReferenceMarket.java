@@ -78,8 +78,8 @@ final class ReferenceMarket {
 
     ReferenceMarket(Reporter reporter) {
         this.reporter = reporter;
-        this.massCancels = new MassCancelSchedule(reporter, books);
         this.auctions = new ReferenceAuctionSchedule(this, reporter);
+        this.massCancels = new MassCancelSchedule(reporter, books, auctions);
         addHandler(new StartDayInputDecoder(), this::startDay);
         addHandler(new PartitionRulesInputDecoder(), rules -> changeRules(PartitionRules.decode(rules)));
         addHandler(new SymbolRulesInputDecoder(), this::setSymbolRules);
@@ -89,7 +89,10 @@ final class ReferenceMarket {
                         .ifPresent(book -> {
                             book.trades.setReferencePrice(change.referencePrice());
                             book.volatility.restartBands();
-                            book.shortSales.onReferencePrice();
+                            if (reporter.rules.version() < 5) {
+                                book.shortSales.onReferencePrice();
+                            }
+                            auctions.recordImbalanceEvent(book);
                         }));
         addHandler(new SessionRulesInputDecoder(), this::setSessionRules);
         addHandler(new MemberNameInputDecoder(), name -> addSession(name.session()).memberName = name.member());
@@ -104,7 +107,7 @@ final class ReferenceMarket {
         addHandler(new MarketHoursInputDecoder(), this::setMarketHours);
         addHandler(new PreOpenInputDecoder(), unused -> openMarket(true));
         addHandler(new HaltInputDecoder(), this::applyHalt);
-        addHandler(new AuctionRulesInputDecoder(), rules -> auctions.rules = AuctionRules.decode(rules));
+        addHandler(new AuctionRulesInputDecoder(), rules -> changeAuctionRules(AuctionRules.decode(rules)));
         addHandler(new TimerInputDecoder(), timer -> advanceTime(timer.timeNs()));
         addHandler(new VolatilityRulesInputDecoder(), rules -> {
             volatilityRules = VolatilityRules.decode(rules);
@@ -155,11 +158,22 @@ final class ReferenceMarket {
         reporter.findSessions(session -> true)
                 .forEach(id -> reporter.getSession(id).onRulesChange(leavesVersion1));
         boolean leavesVersion2 = reporter.rules.version() < 3 && rules.version() >= 3;
+        boolean leavesVersion4 = reporter.rules.version() < 5 && rules.version() >= 5;
         reporter.rules = rules;
         debt = ReferenceDebt.NONE;
         if (leavesVersion2) {
             massCancels.startUnrequested(this::isBlocked, Reason.KILL_SWITCH);
         }
+        if (leavesVersion4) {
+            books.forEach(auctions::recordImbalanceEvent);
+        }
+    }
+
+    private void changeAuctionRules(AuctionRules rules) {
+        if (rules.collarBasisPoints() != auctions.rules.collarBasisPoints()) {
+            books.forEach(auctions::recordImbalanceEvent);
+        }
+        auctions.rules = rules;
     }
 
     private ReferenceSession addSession(int id) {
@@ -187,7 +201,7 @@ final class ReferenceMarket {
     private void advanceTime(long timeNs) {
         auctions.advanceTime(timeNs);
         for (ReferenceBook book : books) {
-            if (book.volatility.advanceTime(auctions.getTimeNs(), volatilityRules)) {
+            if (book.volatility.advanceTime(auctions.getTimeNs(), volatilityRules, reporter.rules.version())) {
                 auctions.scheduleReopening(book, HaltReason.VOLATILITY, volatilityRules.pauseMs(), true);
                 auctions.updateStatus(book);
             }

@@ -58,6 +58,13 @@ final class ReferenceOrder {
         return isDayLimit() && attributes.getDisplayQuantity() > 0;
     }
 
+    ReferenceOrder copyWithoutHiddenShares() {
+        int quantity = isReserve() ? queuedQuantity : openQuantity;
+        ReferenceOrder copy = new ReferenceOrder(session, firstOrderId, side, price, isHidden() ? 0 : quantity, flags);
+        copy.timeInForce = timeInForce;
+        return copy;
+    }
+
     /** Returns the shares that a new position in its level would have, if {@code quantity} were open. */
     int getSliceQuantity(int quantity) {
         return isReserve() ? Math.min(quantity, attributes.getDisplayQuantity()) : quantity;

@@ -48,6 +48,11 @@ final class ReferenceTrades {
         return getLastIndex() < referenceIndex ? referencePrice : getLastPrice();
     }
 
+    /** Returns whether {@link #getCenterPrice} is a trade's. */
+    boolean isCenterTraded() {
+        return getLastIndex() >= referenceIndex;
+    }
+
     int getLastPrice() {
         return getLastIndex() < 0 ? 0 : prices.getInt(getLastIndex());
     }

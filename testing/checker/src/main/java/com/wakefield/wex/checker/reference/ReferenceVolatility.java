@@ -64,14 +64,20 @@ final class ReferenceVolatility {
         }
     }
 
-    void onBreak(long matchId) {
+    void onAuction(List<Long> matchIds, int price) {
+        if (bands != null && !matchIds.isEmpty()) {
+            bands.addAuction(matchIds, price);
+        }
+    }
+
+    void onBreak(long matchId, int rulesVersion) {
         pausePrice = 0;
         Optional.ofNullable(bands)
-                .ifPresent(active -> changeBands(() -> active.breakTrade(matchId, book.trades.getCenterPrice())));
+                .ifPresent(active -> changeBands(() -> active.breakTrade(matchId, book.trades, rulesVersion)));
     }
 
     /** Returns whether the symbol has to pause. */
-    boolean advanceTime(long timeNs, VolatilityRules rules) {
+    boolean advanceTime(long timeNs, VolatilityRules rules, int rulesVersion) {
         ReferenceBands active = bands;
         if (active == null) {
             return false;
@@ -82,8 +88,8 @@ final class ReferenceVolatility {
                         active.isRoundLot(book.getLevels(side).iterator().next().getQuantity()))
                 .map(active::getBand)
                 .findFirst();
-        changeBands(() ->
-                pausePrice = active.advanceTime(timeNs, rules, limitPrice.isPresent()) ? limitPrice.orElseThrow() : 0);
+        changeBands(() -> pausePrice =
+                active.advanceTime(timeNs, rules, rulesVersion, limitPrice.isPresent()) ? limitPrice.orElseThrow() : 0);
         return pausePrice != 0;
     }
 

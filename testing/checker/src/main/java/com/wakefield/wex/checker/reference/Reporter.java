@@ -25,6 +25,9 @@ final class Reporter {
     /** The length of the current request's longest pass over a book. */
     int sweepDepth;
 
+    /** The slices of reserve orders that the current request's own trades have renewed. */
+    int renewedSliceCount;
+
     /** The book whose auction has been sequenced, but not wholly reported. */
     @Nullable
     ReferenceBook auctionBook;
@@ -75,6 +78,10 @@ final class Reporter {
 
     ReferenceSession getSession(int session) {
         return sessions.computeIfAbsent(session, unused -> new ReferenceSession());
+    }
+
+    boolean hasSession(Predicate<ReferenceSession> filter) {
+        return sessions.values().stream().anyMatch(filter);
     }
 
     /** Returns the sessions that match {@code filter}, in ascending order. */
