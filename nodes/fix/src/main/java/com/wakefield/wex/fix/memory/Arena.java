@@ -114,7 +114,7 @@ public final class Arena implements AutoCloseable {
             output.writeLong(address);
         }
         byte[] bytes = new byte[getUsedLength(0)];
-        for (long address = 0; address + Long.BYTES < endAddress; address += CHUNK_LENGTH) {
+        for (long address = 0; hasAllocations(address); address += CHUNK_LENGTH) {
             getBuffer(address).getBytes(0, bytes);
             output.write(bytes, 0, getUsedLength(address));
         }
@@ -129,7 +129,7 @@ public final class Arena implements AutoCloseable {
             addSlab(endAddress > CHUNK_LENGTH ? allocateSlab() : ByteBuffer.allocateDirect(CHUNK_LENGTH));
         }
         byte[] bytes = new byte[getUsedLength(0)];
-        for (long address = 0; address + Long.BYTES < endAddress; address += CHUNK_LENGTH) {
+        for (long address = 0; hasAllocations(address); address += CHUNK_LENGTH) {
             input.readFully(bytes, 0, getUsedLength(address));
             getBuffer(address).putBytes(0, bytes, 0, getUsedLength(address));
         }
@@ -164,6 +164,11 @@ public final class Arena implements AutoCloseable {
 
     private long getCapacity() {
         return (long) chunks.length * CHUNK_LENGTH;
+    }
+
+    /** The first word of the arena is reserved for {@link #NULL}, and an arena without allocations may have no chunk. */
+    private boolean hasAllocations(long chunkAddress) {
+        return Math.max(chunkAddress, Long.BYTES) < endAddress;
     }
 
     private int getUsedLength(long chunkAddress) {

@@ -75,7 +75,7 @@ public final class OrderTable {
     }
 
     public @Nullable Order findByFirstOrderId(long firstOrderId) {
-        return wrapUnlessNull(addressesByFirstOrderId.get(firstOrderId));
+        return isOrderKey(firstOrderId) ? wrapUnlessNull(addressesByFirstOrderId.get(firstOrderId)) : null;
     }
 
     public @Nullable Order findByAlias(long key) {
@@ -129,9 +129,8 @@ public final class OrderTable {
 
     /** Passes the first IDs of some open and closed orders; see {@link LongTable#scanPage}. */
     public long scanFirstOrderIds(long cursor, LongConsumer consumer) {
-        // The negative keys are those of the SideIndex.
         return addressesByFirstOrderId.scanPage(cursor, key -> {
-            if (key > 0) {
+            if (isOrderKey(key)) {
                 consumer.accept(key);
             }
         });
@@ -197,6 +196,11 @@ public final class OrderTable {
         oldestClosedAddress = input.readLong();
         newestClosedAddress = input.readLong();
         closedCount = input.readInt();
+    }
+
+    /** The negative keys of {@link #addressesByFirstOrderId} are those of the {@link SideIndex}. */
+    private static boolean isOrderKey(long key) {
+        return key > 0;
     }
 
     private void removeOldestClosedOrder() {
