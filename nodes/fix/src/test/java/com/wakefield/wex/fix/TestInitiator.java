@@ -37,6 +37,7 @@ public class TestInitiator {
     private final Queue<Map<Integer, String>> unreadMessages = new ArrayDeque<>();
     private @Nullable ByteConnection connection;
     private boolean skipsHeartbeats;
+    private int nextReadLength;
 
     public TestInitiator(TestExchange exchange, Credentials credentials) {
         this.exchange = exchange;
@@ -155,6 +156,12 @@ public class TestInitiator {
         }
     }
 
+    /** Reads once, up to {@code length} bytes, and then disables reading. */
+    public void limitNextRead(int length) {
+        nextReadLength = length;
+        getConnection().setReadEnabled(true);
+    }
+
     public void skipHeartbeats() {
         skipsHeartbeats = true;
     }
@@ -168,6 +175,15 @@ public class TestInitiator {
     }
 
     private final class InputHandler implements ByteConnection.Handler {
+        @Override
+        public int getMaxReadLength() {
+            if (nextReadLength == 0) {
+                return Integer.MAX_VALUE;
+            }
+            getConnection().setReadEnabled(false);
+            return nextReadLength;
+        }
+
         @Override
         public void onInput(ByteBuffer input) {
             String text = ISO_8859_1.decode(input.duplicate()).toString();

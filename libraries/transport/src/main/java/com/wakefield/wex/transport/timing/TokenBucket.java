@@ -14,7 +14,11 @@ public final class TokenBucket {
     }
 
     public boolean tryTakeToken(long nowNs) {
-        long newFullNs = Math.max(nowNs, fullNs) + refillIntervalNs;
+        return tryTakeTokens(1, nowNs);
+    }
+
+    public boolean tryTakeTokens(int tokenCount, long nowNs) {
+        long newFullNs = Math.max(nowNs, fullNs) + tokenCount * refillIntervalNs;
         if (newFullNs - nowNs > capacityNs) {
             return false;
         }

@@ -37,7 +37,7 @@ public final class SocketProxy {
                 new PrimaryHandler());
         this.link = primary.openProxyLink();
         this.readTimer = loop.createTimer(this::updateReading);
-        link.startProbes();
+        link.startProxying(member::readAcknowledgedOffset);
     }
 
     /** Returns a probe that needs the primary's reply, because a middlebox can accept a connection and pass no data. */

@@ -2,6 +2,7 @@ package com.wakefield.wex.fix.connection;
 
 import com.wakefield.wex.transport.ByteConnection;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.auth.ServerSslEngine;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
@@ -12,7 +13,6 @@ import io.netty.handler.ssl.SslHandler;
 import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLEngine;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,9 +51,7 @@ final class TlsLayer {
         this.output = output;
         this.handler = handler;
         this.decryptedInput = ByteBuffer.allocate(inputCapacity);
-        SSLEngine engine = tls.context().createSSLEngine();
-        engine.setUseClientMode(false);
-        SslHandler sslHandler = new SslHandler(engine, this::startTask);
+        SslHandler sslHandler = new SslHandler(new ServerSslEngine(tls.context(), loop::getNowNs), this::startTask);
         // The timeout for the Logon covers the handshake.
         sslHandler.setHandshakeTimeoutMillis(0);
         this.channel = new EmbeddedChannel(sslHandler);

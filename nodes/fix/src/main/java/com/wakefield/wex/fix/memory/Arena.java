@@ -166,7 +166,9 @@ public final class Arena implements AutoCloseable {
         return (long) chunks.length * CHUNK_LENGTH;
     }
 
-    /** The first word of the arena is reserved for {@link #NULL}, and an arena without allocations may have no chunk. */
+    /**
+     * The first word of the arena is reserved for {@link #NULL}, and an arena without allocations may have no chunk.
+     */
     private boolean hasAllocations(long chunkAddress) {
         return Math.max(chunkAddress, Long.BYTES) < endAddress;
     }

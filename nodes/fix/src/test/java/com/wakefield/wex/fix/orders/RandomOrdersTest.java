@@ -25,8 +25,8 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,7 +72,8 @@ class RandomOrdersTest {
     @Test
     void shouldNotFindASideListAsAnOrder() {
         addOrder();
-        long listKey = Long.MIN_VALUE | (0x80L << (SIDES.indexOf(getRandomOpenOrder().side()) * Byte.SIZE));
+        long listKey =
+                Long.MIN_VALUE | (0x80L << (SIDES.indexOf(getRandomOpenOrder().side()) * Byte.SIZE));
 
         assertThat(orders.findByFirstOrderId(listKey | getRandomOpenOrder().getSymbol()))
                 .isNull();
@@ -110,8 +111,8 @@ class RandomOrdersTest {
     }
 
     private void addOrder() {
-        ExpectedOrder expected = new ExpectedOrder(
-                ++lastOrderId, random.nextInt(SYMBOL_COUNT), chooseSide(), new ArrayList<>());
+        ExpectedOrder expected =
+                new ExpectedOrder(++lastOrderId, random.nextInt(SYMBOL_COUNT), chooseSide(), new ArrayList<>());
         Order order = orders.addOrder(expected.id());
         order.update()
                 .symbol(expected.getSymbol())
@@ -220,7 +221,9 @@ class RandomOrdersTest {
         for (ExpectedOrder expected : heldOrdersById.values()) {
             assertThat(getOrder(expected).read().symbol()).isEqualTo(expected.getSymbol());
             assertThat(getOrder(expected).isOpen()).isEqualTo(openOrdersById.containsKey(expected.id()));
-            assertThat(listFoundIds(expected)).hasSize(expected.aliases().size() + 2).containsOnly(expected.id());
+            assertThat(listFoundIds(expected))
+                    .hasSize(expected.aliases().size() + 2)
+                    .containsOnly(expected.id());
         }
         for (ExpectedOrder expected : removedOrders) {
             assertThat(listFoundIds(expected)).isEmpty();
@@ -238,7 +241,8 @@ class RandomOrdersTest {
         lookups.add(() -> orders.findByFirstOrderId(expected.id()));
         lookups.add(() -> orders.findByOrderId(expected.getExchangeOrderId()));
         expected.aliases()
-                .forEach(alias -> lookups.add(() -> orders.findByAlias(selectClOrdId(alias).findKey())));
+                .forEach(alias -> lookups.add(
+                        () -> orders.findByAlias(selectClOrdId(alias).findKey())));
         return lookups.stream()
                 .map(Supplier::get)
                 .filter(Objects::nonNull)
@@ -257,7 +261,9 @@ class RandomOrdersTest {
     }
 
     private ExpectedOrder getRandomOpenOrder() {
-        return openOrdersById.ceilingEntry(random.nextLong(openOrdersById.lastKey() + 1)).getValue();
+        return openOrdersById
+                .ceilingEntry(random.nextLong(openOrdersById.lastKey() + 1))
+                .getValue();
     }
 
     private byte chooseSide() {

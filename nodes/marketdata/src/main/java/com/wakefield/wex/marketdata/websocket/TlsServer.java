@@ -2,17 +2,10 @@ package com.wakefield.wex.marketdata.websocket;
 
 import com.wakefield.wex.transport.auth.HandshakeScheduler;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
 
 /**
  * The TLS configuration of the WebSocket port.
  *
  * @param scheduler runs the public-key operations of handshakes, which would pause every subscriber for milliseconds
  */
-record TlsServer(SSLContext context, HandshakeScheduler scheduler) {
-    SSLEngine createEngine() {
-        SSLEngine engine = context.createSSLEngine();
-        engine.setUseClientMode(false);
-        return engine;
-    }
-}
+record TlsServer(SSLContext context, HandshakeScheduler scheduler) {}

@@ -8,6 +8,7 @@ import com.wakefield.wex.transport.ByteConnection;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Socket;
 import com.wakefield.wex.transport.Timer;
+import com.wakefield.wex.transport.auth.ServerSslEngine;
 import com.wakefield.wex.transport.tcp.OutputBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -101,7 +102,7 @@ final class WebSocketConnection implements ByteConnection.Handler {
         this.flushTimer = loop.createTimer(this::flushOutput);
         if (tls != null) {
             Executor executor = tls.scheduler().createExecutor(() -> isClosed, this::onTlsTaskEnd);
-            codec.enableTls(tls.createEngine(), task -> runTlsTask(executor, task));
+            codec.enableTls(new ServerSslEngine(tls.context(), loop::getNowNs), task -> runTlsTask(executor, task));
         }
     }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.auth.DescriptorBudget;
+import com.wakefield.wex.transport.auth.ServerSslEngine;
 import com.wakefield.wex.transport.auth.UnauthenticatedConnections;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
@@ -26,9 +27,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
 
 /**
  * A read-only HTTP server with one request per connection. One thread, the <i>HTTP thread</i>, runs all routes, so they
@@ -39,12 +40,15 @@ public final class HttpServer implements AutoCloseable {
     /** A reverse proxy passes on the cookies of its whole domain. */
     static final int MAX_REQUEST_BYTES = 32 * 1024;
 
+    /** Until a response other than an event stream has been written. */
+    private static final long EXCHANGE_TIMEOUT_SECONDS = 60;
+
     private final EventLoop executor =
             new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory("http"), NioIoHandler.newFactory()).next();
     private final DescriptorBudget.Share descriptors = DescriptorBudget.PROCESS.createShare();
-    /** All connections but event streams, which have their own limit. Closing bypasses TLS, which could delay it. */
-    private final UnauthenticatedConnections<Channel> evictableConnections = new UnauthenticatedConnections<>(
-            (channel, cause) -> channel.pipeline().firstContext().close());
+    /** All connections but event streams, which have their own limit. */
+    private final UnauthenticatedConnections<Channel> evictableConnections =
+            new UnauthenticatedConnections<>((channel, cause) -> abortConnection(channel));
 
     private final Map<String, Consumer<HttpExchange>> routesByPath = new HashMap<>();
     private Consumer<HttpExchange> defaultRoute = HttpExchange::sendNotFound;
@@ -89,6 +93,11 @@ public final class HttpServer implements AutoCloseable {
         executor.shutdownGracefully(0, 1, SECONDS).awaitUninterruptibly();
     }
 
+    /** Closes {@code channel} without TLS, which would wait until the peer has read its pending output. */
+    static void abortConnection(Channel channel) {
+        channel.pipeline().firstContext().close();
+    }
+
     static String describeFailure(Throwable failure) {
         return Objects.toString(failure.getMessage(), failure.getClass().getSimpleName());
     }
@@ -98,22 +107,24 @@ public final class HttpServer implements AutoCloseable {
             channel.close();
             return;
         }
+        Future<?> exchangeTimeout =
+                executor.schedule(() -> abortConnection(channel), EXCHANGE_TIMEOUT_SECONDS, SECONDS);
         channel.closeFuture().addListener(future -> {
+            exchangeTimeout.cancel(false);
             descriptors.release();
             evictableConnections.remove(channel);
         });
         evictableConnections.add(channel);
-        if (sslContext.isPresent()) {
-            SSLEngine engine = sslContext.get().createSSLEngine();
-            engine.setUseClientMode(false);
-            channel.pipeline().addLast(new SslHandler(engine));
-        }
+        sslContext.ifPresent(
+                context -> channel.pipeline().addLast(new SslHandler(new ServerSslEngine(context, System::nanoTime))));
         channel.pipeline()
                 .addLast(
                         createRequestFramer(),
                         new HttpServerCodec(MAX_REQUEST_BYTES, MAX_REQUEST_BYTES, MAX_REQUEST_BYTES))
-                .addLast(new RequestDispatcher(
-                        channel, this::routeExchange, () -> evictableConnections.remove(channel)));
+                .addLast(new RequestDispatcher(channel, this::routeExchange, () -> {
+                    evictableConnections.remove(channel);
+                    exchangeTimeout.cancel(false);
+                }));
     }
 
     /**

@@ -131,6 +131,10 @@ final class FixFuzzTarget implements FuzzTarget {
         }
     }
 
+    Simulation getSimulation() {
+        return simulation;
+    }
+
     private void startExchange() {
         simulation = new Simulation(1);
         memberProcess = simulation.startProcess("member");
@@ -170,10 +174,10 @@ final class FixFuzzTarget implements FuzzTarget {
     }
 
     /** A connection to each FIX gateway in turn, so the backups' proxies get input too. */
-    private final class FixPeer {
+    final class FixPeer {
+        final RawSocket socket;
+        final FuzzTlsClient tlsClient;
         private final Credentials credentials;
-        private final RawSocket socket;
-        private final FuzzTlsClient tlsClient;
         private long nextSeqNum = 1;
 
         FixPeer(int accountIndex, String tlsProtocol) {

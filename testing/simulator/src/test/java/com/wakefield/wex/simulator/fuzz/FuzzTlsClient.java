@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslHandler;
+import javax.net.ssl.SSLException;
 
 /** TLS over a simulated socket. The handshake advances with each call. */
 final class FuzzTlsClient {
@@ -28,6 +29,13 @@ final class FuzzTlsClient {
         exchangeBytes();
     }
 
+    /** Sends a KeyUpdate that requests one in return, and reads nothing. */
+    void sendKeyUpdate() throws SSLException {
+        channel.pipeline().get(SslHandler.class).engine().beginHandshake();
+        channel.writeOutbound(Unpooled.EMPTY_BUFFER);
+        sendRecords();
+    }
+
     boolean hasReceived(String expected) {
         exchangeBytes();
         return text.indexOf(expected) >= 0;
@@ -43,6 +51,10 @@ final class FuzzTlsClient {
             text.append(bytes.toString(ISO_8859_1));
             bytes.release();
         }
+        sendRecords();
+    }
+
+    private void sendRecords() {
         for (ByteBuf bytes = channel.readOutbound(); bytes != null; bytes = channel.readOutbound()) {
             socket.send(ByteBufUtil.getBytes(bytes));
             bytes.release();
