@@ -12,5 +12,4 @@ Status: fixed.
 
 **Test.** `ForgottenOrderTest`.
 
-**Cost.** About 55 bytes for the rest of the day for each order with fills, by calculation. Only an order's first ClOrdID finds its final
-state, so a duplicate cancel or replace that names a later one still gets OrdStatus 8, as FIX answers for an unknown order.
+**Cost.** About 55 bytes for the rest of the day for each order with fills, by calculation. Each ClOrdID of the order finds that state.

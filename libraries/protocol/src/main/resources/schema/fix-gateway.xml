@@ -96,8 +96,9 @@
     <field name="session" id="1" type="int32"/>
   </sbe:message>
 
-  <sbe:message name="FixLogoffInput" id="208" description="A session has no connection: starts its grace period.">
+  <sbe:message name="FixLogoffInput" id="208" description="A session has no connection: starts or continues its grace period.">
     <field name="session" id="1" type="int32"/>
+    <field name="elapsedNs" id="2" type="OptionalInt64" sinceVersion="5" description="Of the period, in monotonic time."/>
   </sbe:message>
 
   <sbe:message name="FixUpgradeInput" id="209" description="Changes the rules for the inputs that follow.">

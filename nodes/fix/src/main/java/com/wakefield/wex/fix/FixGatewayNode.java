@@ -17,6 +17,7 @@ import com.wakefield.wex.fix.dictionary.FixDictionary;
 import com.wakefield.wex.fix.inquiry.FixInquiryService;
 import com.wakefield.wex.fix.session.FixCounters;
 import com.wakefield.wex.fix.session.FixDirectory;
+import com.wakefield.wex.fix.session.GracePeriodClock;
 import com.wakefield.wex.fix.session.SessionServer;
 import com.wakefield.wex.fix.state.FixState;
 import com.wakefield.wex.fix.state.MemoryReserver;
@@ -69,6 +70,7 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
     private final ReachabilityMonitor reachability;
     private final MemoryReserver memoryReserver;
     private final FixCounters counters;
+    private final GracePeriodClock gracePeriodClock;
     private ClusterConfig config;
     private FixDirectory directory;
     private @Nullable SessionServer server;
@@ -96,6 +98,7 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
         this.loop = loop;
         this.config = config;
         this.counters = new FixCounters(loop.getNowNs());
+        this.gracePeriodClock = new GracePeriodClock(loop);
         this.directory = new FixDirectory(config, shard);
         this.day = createDay(config, shard, maxClOrdIdCount);
         this.orderLimits = new OrderLimits(loop, config.settings().transitAllowanceMs());
@@ -231,7 +234,14 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
             if (replica.getServingRole() == ReplicaRole.PRIMARY) {
                 port.closeProxies();
                 server = new SessionServer(
-                        loop, replica, directory, day, maxStateBytes, counters, blockLoader, orderLimits);
+                        loop,
+                        replica,
+                        directory,
+                        day,
+                        maxStateBytes,
+                        new SessionServer.NodeServices(counters, blockLoader, orderLimits, gracePeriodClock));
+            } else if (replica.getServingRole() == ReplicaRole.BACKUP) {
+                replica.getStateMachine().setListener(gracePeriodClock);
             }
         }
 

@@ -1,6 +1,7 @@
 package com.wakefield.wex.fix;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.accounts.MemberRules;
@@ -70,6 +71,23 @@ class CancelOnDisconnectTest {
 
         assertThat(measureMsUntilCancel(disconnectNs)).isBetween(10_000L, 10_010L);
         assertThat(cancelReasons).containsExactly(Reason.MASS_CANCEL);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-15, 15})
+    void shouldKeepTheGracePeriodIfTheNextPrimaryHasAnotherWallClock(long offsetSeconds) {
+        enterOrderWithGracePeriod(20_000).getConnection().close();
+        long disconnectNs = exchange.getSimulation().getNowNs();
+        exchange.runForMs(4_000);
+        for (NodeConfig backup : exchange.getFixGateways(Node.Role.BACKUP)) {
+            exchange.getProcess(backup).getHost().adjustWallClock(SECONDS.toNanos(offsetSeconds));
+            exchange.killAndRestart(backup);
+            exchange.runForMs(3_000);
+        }
+
+        exchange.killAndRestart(exchange.getFixPrimary());
+
+        assertThat(measureMsUntilCancel(disconnectNs)).isBetween(20_000L, 20_010L);
     }
 
     @Test

@@ -13,7 +13,10 @@ import com.wakefield.wex.protocol.codec.TimeInForce;
 import com.wakefield.wex.testsupport.RecordedMetrics;
 import com.wakefield.wex.testsupport.SimulatedNetwork;
 import com.wakefield.wex.transport.node.Node;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -37,13 +40,7 @@ class MemoryLimitTest {
 
     @Test
     void shouldRefuseTheOrdersButNotTheCancelsOfTheLargestSessionThroughAFailover() {
-        TestInitiator member = exchange.logOn("fix-1");
-        Map<Integer, String> reply = Map.of();
-        for (int count = 0; count < MAX_REQUEST_COUNT && !reply.containsKey(WexTags.REASON_CODE); count++) {
-            member.sendOrder("11=" + count + "-without-a-counter");
-            reply = member.expectMessage("35=8");
-        }
-        assertThat(reply).containsEntry(WexTags.REASON_CODE, "104");
+        TestInitiator member = logOnAndExceedShare();
         assertThat(getStateBytes()).isGreaterThan(MAX_STATE_BYTES / 2.0);
 
         exchange.killAndWipe(exchange.getFixPrimary());
@@ -129,6 +126,63 @@ class MemoryLimitTest {
 
         assertThat(exchange.getFixState("fix-drop-copy-1").getMessageStore().getNextSeqNum())
                 .isGreaterThan(nextSeqNum + 100);
+    }
+
+    @Test
+    void shouldAnswerManyOrdersOfARestrictedSessionThatConfirmsNothing() {
+        TestInitiator member = logOnAndExceedShare();
+
+        for (int batch = 0; batch < 200; batch++) {
+            IntStream.range(0, 100).forEach(index -> member.sendOrder("11=refused"));
+            IntStream.range(0, 100).forEach(index -> member.expectMessage("150=8|5002=104"));
+        }
+    }
+
+    /** Each change of the route takes memory. */
+    @Test
+    void shouldSlowDownARestrictedSessionThatKeepsGrowingAndStillRunItsCancel() {
+        TestInitiator member = logOnAndExceedShare();
+        member.skipHeartbeats();
+
+        for (int batch = 0; batch < 60; batch++) {
+            IntStream.range(0, 100).forEach(index -> member.sendOrder("11=refused|115=FIRM" + index % 2));
+            exchange.runForMs(5);
+        }
+        member.send("35=F|11=cancel|41=0-without-a-counter");
+
+        List<Map<Integer, String>> replies = new ArrayList<>(member.readMessagesFor(2_000));
+        assertThat(replies).hasSizeBetween(3_000, 5_500);
+        replies.addAll(member.readMessagesFor(30_000));
+        assertThat(replies)
+                .filteredOn(reply -> "4".equals(reply.get(FIX44Tags.ExecType)))
+                .hasSize(1);
+    }
+
+    @Test
+    void shouldRunAMemberWideMassCancelOnceOrRefuseIt() {
+        TestInitiator member = logOnAndExceedShare();
+        for (int count = 0; count < 1_000; count++) {
+            member.send("35=q|530=1|55=ZETA|5012=Y|11=" + count);
+            member.expectMessage("35=r|531=1");
+        }
+
+        member.send("35=q|530=1|55=ZETA|5012=Y|11=0|97=Y");
+        member.expectMessage("35=r|531=0|5002=101");
+        member.send("35=q|530=1|55=ZETA|5012=Y|11=new");
+        member.expectMessage("35=r|531=0|5002=104");
+        member.send("35=q|530=1|55=ZETA|11=own");
+        member.expectMessage("35=r|531=1");
+    }
+
+    private TestInitiator logOnAndExceedShare() {
+        TestInitiator member = exchange.logOn("fix-1");
+        Map<Integer, String> reply = Map.of();
+        for (int count = 0; count < MAX_REQUEST_COUNT && !reply.containsKey(WexTags.REASON_CODE); count++) {
+            member.sendOrder("11=" + count + "-without-a-counter");
+            reply = member.expectMessage("35=8");
+        }
+        assertThat(reply).containsEntry(WexTags.REASON_CODE, "104");
+        return member;
     }
 
     private void blockReplication(boolean blocksEntries, boolean blocksAcks) {

@@ -159,6 +159,18 @@ class OrderAttributesTest {
         member.expectMessage("150=I" + createFields(1));
     }
 
+    @Test
+    void shouldKeepAMaxFloorThatOnlyALaterQuantityExceeds() {
+        TestInitiator member = exchange.logOn("fix-1");
+        member.sendOrder("11=A|38=500|111=500");
+        member.expectMessage("150=0|111=500");
+
+        member.sendOrder("35=G|11=B|41=A|38=400|111=400");
+        member.expectMessage("150=5|38=400");
+        member.sendOrder("35=G|11=C|41=B|38=5000|111=500");
+        member.expectMessage("150=5|38=5000|111=500");
+    }
+
     /** Some blocks of the message store have no attributes, and the others have some of the greatest length. */
     private static String createFields(int index) {
         return index % 3 == 0 || index / 300 == 2 ? "" : "|528=W|1=%032d|526=%036d".formatted(index, -index);

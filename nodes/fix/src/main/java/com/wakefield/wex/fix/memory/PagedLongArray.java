@@ -27,7 +27,8 @@ public final class PagedLongArray {
     }
 
     public long get(long index) {
-        return arena.getLong(getAddress(index));
+        long page = getPage(index);
+        return isRun(page) ? ~page + index % VALUES_PER_PAGE : arena.getLong(getAddress(page, index));
     }
 
     public void append(long value) {
@@ -35,7 +36,21 @@ public final class PagedLongArray {
             addressesByPageNumber.put(getPageNumber(length), arena.allocate(PAGE_LENGTH));
             cachedPageNumber = 0;
         }
-        arena.putLong(getAddress(length++), value);
+        arena.putLong(getAddress(getPage(length), length), value);
+        length++;
+    }
+
+    /**
+     * Like {@link #append} for a non-negative {@code value} above the previous one. A full page of consecutive values
+     * is then freed, so only {@link #clear} may shorten such an array.
+     */
+    public void appendAscending(long value) {
+        append(value);
+        long firstValue = value - (VALUES_PER_PAGE - 1);
+        if (length % VALUES_PER_PAGE == 0 && get(length - VALUES_PER_PAGE) == firstValue) {
+            freePages(length - VALUES_PER_PAGE, length);
+            addressesByPageNumber.put(getPageNumber(length - 1), ~firstValue);
+        }
     }
 
     /** Frees the remaining pages that lie wholly from {@code start} to just before {@code end}. */
@@ -44,8 +59,10 @@ public final class PagedLongArray {
             long address = addressesByPageNumber.get(number);
             if (address != Arena.NULL) {
                 addressesByPageNumber.remove(number);
-                arena.free(address, PAGE_LENGTH);
                 cachedPageNumber = 0;
+                if (!isRun(address)) {
+                    arena.free(address, PAGE_LENGTH);
+                }
             }
         }
     }
@@ -73,12 +90,21 @@ public final class PagedLongArray {
         addressesByPageNumber.readFrom(input);
     }
 
-    private long getAddress(long index) {
+    private long getPage(long index) {
         if (getPageNumber(index) != cachedPageNumber) {
             cachedPageNumber = getPageNumber(index);
             cachedPageAddress = addressesByPageNumber.get(cachedPageNumber);
         }
-        return cachedPageAddress + index % VALUES_PER_PAGE * Long.BYTES;
+        return cachedPageAddress;
+    }
+
+    /** A page of consecutive values has the complement of its first value in place of an address. */
+    private static boolean isRun(long page) {
+        return page < 0;
+    }
+
+    private static long getAddress(long page, long index) {
+        return page + index % VALUES_PER_PAGE * Long.BYTES;
     }
 
     private static long getPageNumber(long index) {

@@ -26,7 +26,11 @@ public enum FixFormat {
      */
     V5(5),
 
-    /** Stores the inputs and reports of message version 5. */
+    /**
+     * Stores the inputs and reports of message version 5, answers on the request's route, records the ClOrdIDs of
+     * member-wide mass cancels past a session's limit, requires a reset of sessions that are created after a restore,
+     * and does less work per input.
+     */
     V6(6);
 
     public static final FixFormat CURRENT = V6;

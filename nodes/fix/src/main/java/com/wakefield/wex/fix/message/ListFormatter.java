@@ -27,7 +27,11 @@ public final class ListFormatter {
     static void addSecurityListBody(MessageWriter writer, FixOrderMessageDecoder stored) {
         addRequestId(writer, FIX44Tags.SecurityReqID, stored);
         writer.addInteger(FIX44Tags.SecurityResponseID, stored.execSequence());
-        writer.addInteger(FIX44Tags.SecurityRequestResult, SecurityRequestResultValues.ValidRequest);
+        writer.addInteger(
+                FIX44Tags.SecurityRequestResult,
+                stored.reason() == 0
+                        ? SecurityRequestResultValues.ValidRequest
+                        : SecurityRequestResultValues.InvalidOrUnsupportedRequest);
         writer.addBoolean(FIX44Tags.LastFragment, stored.liquidity() == LAST_MESSAGE);
         if (stored.order().symbol() != 0) {
             writer.addInteger(FIX44Tags.NoRelatedSym, 1);

@@ -5,7 +5,6 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.MassStatusReqTypeV
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SecurityListRequestTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SideValues;
-import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SubscriptionRequestTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.TimeInForceValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
@@ -47,6 +46,7 @@ public final class RequestParser {
 
     private static final String ORDER_SIDES = "1256";
     private static final String STANDARD_SIDES = "123456789ABCDEFG";
+    private static final int MAX_SUBSCRIPTION_REQUEST_TYPE = 2;
     private static final char SYMBOL_SUFFIX_SEPARATOR = '.';
     private static final String COMMON_STOCK_CFI_PREFIX = "ES";
 
@@ -180,36 +180,27 @@ public final class RequestParser {
     private void parseListRequest(char msgType, Fields fields) {
         if (msgType == FIX44MsgTypes.SecurityListRequest) {
             input.putClOrdId(readIdentifier(fields, FIX44Tags.SecurityReqID), 0);
-            if (readEnumeration(fields, FIX44Tags.SecurityListRequestType)
-                    != SecurityListRequestTypeValues.AllSecurities) {
-                throw InvalidFieldException.forValue(FIX44Tags.SecurityListRequestType, "4");
+            int allSecurities = SecurityListRequestTypeValues.AllSecurities;
+            if (fields.getInteger(FIX44Tags.SecurityListRequestType, 0, allSecurities) != allSecurities) {
+                refuseAsUnsupported(FIX44Tags.SecurityListRequestType);
             }
             if (fields.hasField(FIX44Tags.SubscriptionRequestType)
-                    && fields.getChar(FIX44Tags.SubscriptionRequestType) != SubscriptionRequestTypeValues.Snapshot) {
-                throw InvalidFieldException.forValue(FIX44Tags.SubscriptionRequestType, "0");
+                    && fields.getInteger(FIX44Tags.SubscriptionRequestType, 0, MAX_SUBSCRIPTION_REQUEST_TYPE) != 0) {
+                refuseAsUnsupported(FIX44Tags.SubscriptionRequestType);
             }
             return;
         }
         input.putClOrdId(readIdentifier(fields, FIX44Tags.MassStatusReqID), 0);
-        if (fields.hasField(FIX44Tags.Side)) {
-            if (ORDER_SIDES.indexOf(fields.getChar(FIX44Tags.Side)) < 0) {
-                throw InvalidFieldException.forValue(FIX44Tags.Side, "1, 2, 5 or 6");
-            }
-            input.side((byte) fields.getChar(FIX44Tags.Side));
-        }
-        long symbol = switch (readEnumeration(fields, FIX44Tags.MassStatusReqType)) {
-            case MassStatusReqTypeValues.StatusForOrdersForASecurity -> readSymbol(fields);
-            case MassStatusReqTypeValues.StatusForAllOrders -> Symbols.ALL;
-            default -> throw InvalidFieldException.forValue(FIX44Tags.MassStatusReqType, "1 or 7");
-        };
+        long type =
+                fields.getInteger(FIX44Tags.MassStatusReqType, 1, MassStatusReqTypeValues.StatusForOrdersForAPartyID);
+        long symbol = type == MassStatusReqTypeValues.StatusForOrdersForASecurity ? readSymbol(fields) : Symbols.ALL;
         request.symbol(symbol);
         if (symbol != Symbols.ALL && !isListed.test(symbol)) {
             refuse(Reason.UNKNOWN_SYMBOL, FIX44Tags.Symbol);
+        } else if (symbol == Symbols.ALL && type != MassStatusReqTypeValues.StatusForAllOrders) {
+            refuseAsUnsupported(FIX44Tags.MassStatusReqType);
         }
-    }
-
-    private static int readEnumeration(Fields fields, int tag) {
-        return (int) fields.getInteger(tag, 0, Integer.MAX_VALUE);
+        parseSideFilter(fields);
     }
 
     private void parseOrder(Action action, Fields fields) {
@@ -269,7 +260,7 @@ public final class RequestParser {
             if (displayQuantity < 0
                     || (!isWhole && displayQuantity > 0 && displayQuantity < MarketRules.MIN_DISPLAY_QUANTITY)) {
                 refuseAsUnsupported(FIX44Tags.MaxFloor);
-            } else if (!isWhole || action == Action.REPLACE) {
+            } else if (!isWhole || action == Action.REPLACE || canLimitLargerOrder(displayQuantity)) {
                 offset += encodeQuantity(Attribute.DISPLAY_QUANTITY, displayQuantity, offset);
             }
         }
@@ -283,6 +274,11 @@ public final class RequestParser {
             }
         }
         return offset;
+    }
+
+    /** A replace can raise the quantity above a MaxFloor that has no effect at first. */
+    private static boolean canLimitLargerOrder(int displayQuantity) {
+        return displayQuantity >= MarketRules.MIN_DISPLAY_QUANTITY && displayQuantity < MarketRules.MAX_QUANTITY;
     }
 
     private int encodeQuantity(Attribute attribute, int quantity, int offset) {
@@ -307,7 +303,7 @@ public final class RequestParser {
         input.timeInForce((byte) value);
     }
 
-    private void parseMassCancel(Fields fields) {
+    private void parseSideFilter(Fields fields) {
         if (fields.hasField(FIX44Tags.Side)) {
             char side = fields.getChar(FIX44Tags.Side);
             if (STANDARD_SIDES.indexOf(side) < 0) {
@@ -318,6 +314,10 @@ public final class RequestParser {
                 refuseAsUnsupported(FIX44Tags.Side);
             }
         }
+    }
+
+    private void parseMassCancel(Fields fields) {
+        parseSideFilter(fields);
         long symbol = switch (fields.getChar(FIX44Tags.MassCancelRequestType)) {
             case MassCancelRequestTypeValues.CancelOrdersForASecurity -> readSymbol(fields);
             case MassCancelRequestTypeValues.CancelAllOrders -> Symbols.ALL;

@@ -117,12 +117,14 @@ public final class Order {
     }
 
     /** Returns an attribute that a replace cannot change, but that has another value in {@code stated}. */
-    public @Nullable Attribute findChangedAttribute(Attributes stated, int statedQuantity) {
+    public @Nullable Attribute findChangedAttribute(Attributes stated, int statedQuantity, FixFormat format) {
         int displayQuantity = getAttributes().getDisplayQuantity();
         int statedDisplayQuantity = stated.getDisplayQuantity();
+        boolean displaysAllShares = displayQuantity == Attributes.ABSENT
+                || (displayQuantity >= statedQuantity && !format.isBefore(FixFormat.V6));
         if (statedDisplayQuantity != Attributes.ABSENT
                 && statedDisplayQuantity != displayQuantity
-                && (displayQuantity != Attributes.ABSENT || statedDisplayQuantity < statedQuantity)) {
+                && (!displaysAllShares || statedDisplayQuantity < statedQuantity)) {
             return Attribute.DISPLAY_QUANTITY;
         }
         boolean isKnown = (decoder.buffer().getByte(decoder.offset() + FLAGS_OFFSET) & HAS_KNOWN_ATTRIBUTES) != 0;

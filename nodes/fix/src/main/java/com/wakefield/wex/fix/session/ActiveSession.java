@@ -1,7 +1,5 @@
 package com.wakefield.wex.fix.session;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.admin.DeliveryOperations.Backlog;
 import com.wakefield.wex.admin.DeliveryOperations.StreamEnd;
@@ -13,7 +11,6 @@ import com.wakefield.wex.fix.store.UnconfirmedReports;
 import com.wakefield.wex.protocol.CancelOnDisconnect;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
-import com.wakefield.wex.transport.Timer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
@@ -35,7 +32,8 @@ final class ActiveSession {
     private final NativeLink link;
     private final LookupRunner lookups;
     private final RouteNumbers routeNumbers;
-    private final Timer gracePeriodTimer;
+    private final GracePeriod gracePeriod;
+    private final GrowthThrottle throttle;
     private final Account account;
     private final ArrayDeque<LongConsumer> logonReplyActions = new ArrayDeque<>();
     private @Nullable Account configuredAccount;
@@ -47,7 +45,7 @@ final class ActiveSession {
 
     private int cancelOnDisconnectMs;
     private int unappliedLogonCount;
-    private boolean hasStartedGracePeriod;
+
     private boolean restricted;
     private boolean stoppedAtLimit;
 
@@ -60,8 +58,8 @@ final class ActiveSession {
         this.lookups = new LookupRunner(server, account);
         this.routeNumbers =
                 new RouteNumbers(server.getInputs(), account.session(), state == null ? List.of() : state.listRoutes());
-        this.gracePeriodTimer =
-                server.getLoop().createTimer(() -> server.getInputs().appendDisconnect(account.session()));
+        this.gracePeriod = new GracePeriod(server.getLoop(), server.getInputs(), account.session());
+        this.throttle = new GrowthThrottle(server.getLoop(), server.getLimits(), account.session());
         this.nextInboundSeqNum = state == null ? 1 : state.getNextInboundSeqNum();
         this.cancelOnDisconnectMs = state == null ? CancelOnDisconnect.OFF : state.getCancelOnDisconnectMs();
         link.logIn();
@@ -71,7 +69,8 @@ final class ActiveSession {
         if (state == null || state.getGracePeriodStartNs() == 0) {
             journalLogoff();
         } else if (cancelOnDisconnectMs != CancelOnDisconnect.OFF) {
-            resumeGracePeriod(state.getGracePeriodStartNs());
+            gracePeriod.start(cancelOnDisconnectMs, server.getGracePeriodClock().getStartNs(state));
+            gracePeriod.journalProgress();
         }
     }
 
@@ -85,6 +84,10 @@ final class ActiveSession {
 
     RouteNumbers getRouteNumbers() {
         return routeNumbers;
+    }
+
+    GrowthThrottle getThrottle() {
+        return throttle;
     }
 
     LookupRunner getLookups() {
@@ -119,17 +122,13 @@ final class ActiveSession {
 
     void attach(SessionProtocol newProtocol) {
         protocol = newProtocol;
-        gracePeriodTimer.cancel();
-        hasStartedGracePeriod = false;
+        gracePeriod.stop();
         server.getCounters().sessionCount++;
     }
 
     /** Starts the grace period, unless it has started since the last Logon. */
     void startGracePeriod() {
-        if (!hasStartedGracePeriod && cancelOnDisconnectMs != CancelOnDisconnect.OFF) {
-            gracePeriodTimer.schedule(MILLISECONDS.toNanos(cancelOnDisconnectMs));
-        }
-        hasStartedGracePeriod = true;
+        gracePeriod.start(cancelOnDisconnectMs, server.getLoop().getNowNs());
     }
 
     void detach() {
@@ -196,9 +195,9 @@ final class ActiveSession {
         }
     }
 
-    /** Refuses the session's orders and replaces for the rest of the day. */
-    void restrictToCancels() {
-        if (!restricted) {
+    /** Past its share, the session's orders and replaces are refused for the rest of the day. */
+    void checkMemoryShare() {
+        if (!restricted && account.protocol().isTrading() && server.getLimits().exceedsMemoryShare(account.session())) {
             restricted = true;
             LOG.warn("{} has used its share of fix_state_bytes, and can only cancel today", account.credentials());
             server.getInputs().appendRestriction(account.session());
@@ -249,7 +248,7 @@ final class ActiveSession {
     }
 
     void close() {
-        gracePeriodTimer.cancel();
+        gracePeriod.stop();
         lookups.close();
         link.close();
     }
@@ -266,13 +265,7 @@ final class ActiveSession {
     }
 
     private void journalLogoff() {
-        server.getInputs().appendLogoff(account.session());
         startGracePeriod();
-    }
-
-    /** {@code startNs} is from an earlier primary's wall clock, which may be ahead of this one. */
-    private void resumeGracePeriod(long startNs) {
-        long elapsedNs = Math.max(0, server.getLoop().getClock().getWallClockNs() - startNs);
-        gracePeriodTimer.schedule(Math.max(0, MILLISECONDS.toNanos(cancelOnDisconnectMs) - elapsedNs));
+        gracePeriod.journalProgress();
     }
 }

@@ -175,8 +175,8 @@ final class InputWriter {
         appendInput(buffer);
     }
 
-    void appendLogoff(int session) {
-        startInput(new FixLogoffInputEncoder(), null).session(session);
+    void appendLogoff(int session, long elapsedNs) {
+        startInput(new FixLogoffInputEncoder(), null).session(session).elapsedNs(elapsedNs);
         appendInput(buffer);
     }
 

@@ -9,15 +9,17 @@ import com.wakefield.wex.protocol.codec.FixListStepInputEncoder;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.agrona.DirectBuffer;
 
 /**
  * Journals the steps that answer the sessions' {@link ListRequests}: in round-robin order, and one at a time, so that
- * no number of such requests takes more than a small share of the shard.
+ * no number of such requests takes more than a small share of the shard. A list continues only while its member reads.
  */
 final class ListStepScheduler {
-    /** A step stores up to 256 messages. */
+    private static final int MAX_MESSAGES_PER_STEP = 256;
+
     private static final long STEP_INTERVAL_NS = MILLISECONDS.toNanos(5);
 
     private final SessionServer server;
@@ -49,8 +51,24 @@ final class ListStepScheduler {
         if (server.getReplica().getAppliedPosition() <= stepPosition) {
             return;
         }
-        SessionState session = waitingSessions.iterator().next();
-        waitingSessions.remove(session);
+        for (SessionState session : List.copyOf(waitingSessions)) {
+            ActiveSession active = server.findActiveSession(session.getSession());
+            SessionProtocol protocol = active == null ? null : active.getProtocol();
+            if (active == null || protocol == null) {
+                // The next Logon adds it again.
+                waitingSessions.remove(session);
+            } else if (protocol.getSender().isCaughtUp()
+                    && !active.getThrottle().isPaused()) {
+                waitingSessions.remove(session);
+                active.checkMemoryShare();
+                active.getThrottle().chargeMessages(MAX_MESSAGES_PER_STEP);
+                journalStep(session);
+                return;
+            }
+        }
+    }
+
+    private void journalStep(SessionState session) {
         ListRequests requests = session.getListRequests();
         if (!requests.isEmpty()) {
             byte[] payload = requests.needsSymbols()

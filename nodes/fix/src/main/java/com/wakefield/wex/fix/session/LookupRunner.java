@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Journals the results of one {@link RefusedClOrdIdSearch} after another, while a session has deferred inputs. */
 final class LookupRunner {
     private static final long RETRY_DELAY_NS = MILLISECONDS.toNanos(10);
+    private static final long SAVE_POLL_INTERVAL_NS = MILLISECONDS.toNanos(1);
 
     private final SessionServer server;
     private final Account account;
@@ -42,11 +43,16 @@ final class LookupRunner {
         if (!state.hasDeferredInputs()) {
             return;
         }
+        // One save applies all unsaved results, while other sessions' orders wait.
+        if (server.getReplica().getAppliedPosition() <= resultsEndPosition) {
+            timer.schedule(SAVE_POLL_INTERVAL_NS);
+            return;
+        }
         timer.schedule(RETRY_DELAY_NS);
-        if (search == null && server.getReplica().getAppliedPosition() > resultsEndPosition) {
+        if (search == null) {
             search = new RefusedClOrdIdSearch(state, server.getBlockLoader(), this::schedule);
         }
-        if (search != null && search.tryFinish(this::journalResult)) {
+        if (search.tryFinish(this::journalResult)) {
             search = null;
         }
     }
@@ -54,5 +60,6 @@ final class LookupRunner {
     private void journalResult(long inputNumber, long blockCount, long firstOrderId) {
         server.getInputs().appendLookup(account.session(), inputNumber, blockCount, firstOrderId);
         resultsEndPosition = server.getReplica().getEndPosition();
+        timer.schedule(SAVE_POLL_INTERVAL_NS);
     }
 }

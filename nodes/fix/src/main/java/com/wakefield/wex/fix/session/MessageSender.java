@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class MessageSender {
     private static final int MAX_PENDING_BYTES = 256 * 1024;
     private static final int MAX_MESSAGES_PER_TURN = 256;
+    private static final int MAX_CAUGHT_UP_LAG = 4_096;
     private static final long RETRY_DELAY_NS = MILLISECONDS.toNanos(10);
     private static final long CLOSE_TIMEOUT_NS = SECONDS.toNanos(2);
 
@@ -75,6 +76,11 @@ final class MessageSender {
     /** Returns whether the Logon has been answered and no resend is in progress. */
     boolean isSendingNewMessages() {
         return reader != null && unsentLogonSeqNum == NONE && resendSeqNum == NONE;
+    }
+
+    /** Returns whether the member has read all but a few of its messages. */
+    boolean isCaughtUp() {
+        return reader != null && isSendingNewMessages() && !reader.hasMessage(nextSeqNum + MAX_CAUGHT_UP_LAG);
     }
 
     /** Makes the messages from {@code seqNum} follow the next Logon without a ResendRequest, unless it is 0. */

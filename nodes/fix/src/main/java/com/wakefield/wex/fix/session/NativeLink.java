@@ -63,6 +63,14 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
     /** A drop copy may replay a whole day, behind which orders must not queue. */
     private static final int MAX_DROP_COPY_BACKLOG_BYTES = 64 * 1024;
 
+    /**
+     * One save applies all unsaved reports, while other sessions' orders wait. So a session may have only this many,
+     * and {@link #REPORTS_PER_REQUEST} for each unanswered request. The rest of a mass cancel stays in its socket.
+     */
+    private static final int MAX_UNSAVED_REPORT_COUNT = 128;
+
+    private static final int REPORTS_PER_REQUEST = 3;
+
     /** A login sends all unanswered cancels at once. */
     private static final ConnectionOptions OPTIONS =
             new ConnectionOptions(32 * 1024, 512 << 20, MILLISECONDS.toNanos(500), SECONDS.toNanos(2));
@@ -94,6 +102,7 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
     private long lastCancelRequestId;
     private long connectNs;
     private int usedLoginNumber;
+    private int unsavedReportCount;
     private boolean hasSentLogin;
     private boolean loggedIn;
     private boolean isLastReportReplayed;
@@ -206,6 +215,13 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
         }
     }
 
+    /** Also runs for the busy reports that the shard creates itself. May be called while an entry is being applied. */
+    void onReportSaved() {
+        if (unsavedReportCount > 0 && --unsavedReportCount == 0 && readTimer.isScheduled()) {
+            readTimer.schedule(0);
+        }
+    }
+
     void close() {
         loggedIn = false;
         firstReplay.stopTimer();
@@ -228,6 +244,7 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
         if (account.protocol().isTrading()) {
             // An order must not wait behind the writes to members, where the queue limit does not count it.
             opened.prioritize();
+            opened.enableReadQuota();
             prober = new LinkProber(server.getLoop(), opened, () -> {});
             prober.start();
         }
@@ -336,6 +353,7 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
     private void onReport(Frame frame) {
         frame.decode(report);
         server.getInputs().appendReport(account.session(), frame);
+        unsavedReportCount++;
         isLastReportReplayed = report.reportSequence() != 0 && replayingPartitions.get(report.partition());
         if (isLastReportReplayed) {
             server.getInputs().onReplayedReport(frame.getLength());
@@ -388,8 +406,17 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
         }
     }
 
+    private boolean exceedsUnsavedReportLimit() {
+        return unsavedReportCount > MAX_UNSAVED_REPORT_COUNT
+                && account.protocol().isTrading()
+                && !isLastReportReplayed
+                && unsavedReportCount - MAX_UNSAVED_REPORT_COUNT
+                        > REPORTS_PER_REQUEST * server.getState(account).getPendingRequestCount();
+    }
+
     private boolean hasCapacity() {
         return server.getInputs().getBacklogBytes() <= maxBacklogBytes
+                && !exceedsUnsavedReportLimit()
                 && !(isLastReportReplayed && server.getInputs().isReplayPaused())
                 && !server.getInputs().isJournalFull(server.getLoop().getNowNs());
     }

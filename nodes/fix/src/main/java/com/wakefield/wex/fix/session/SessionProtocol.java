@@ -129,6 +129,8 @@ final class SessionProtocol {
             return;
         }
         restartTimeouts();
+        session.checkMemoryShare();
+        session.getThrottle().chargeMessages(1);
         long expectedSeqNum = session.getNextInboundSeqNum();
         receiveMessage(fields, transport.getArrivalNs());
         if (!queue.isEmpty()) {
@@ -188,7 +190,7 @@ final class SessionProtocol {
             sequenceMessage(fields, msgSeqNum);
         } catch (InvalidFieldException e) {
             server.getCounters().sessionRejectCount++;
-            server.getRequestParser().parseAlias(fields, account.session()).ifPresent(this::journalAlias);
+            server.getRequestParser().parseAlias(fields, account.session()).ifPresent(server.getInputs()::appendInput);
             session.send(SessionMessages.createReject(msgSeqNum, fields, e));
             if (Headers.endsSession(e)) {
                 logOut(String.valueOf(e.getMessage()));
@@ -345,7 +347,6 @@ final class SessionProtocol {
         }
         batchIndex = transport.getSocketArrivalNs() == batchArrivalNs ? batchIndex + 1 : 0;
         batchArrivalNs = transport.getSocketArrivalNs();
-        checkMemoryShare();
         boolean busy = RequestParser.isOrder(fields.getMsgType()) && refusesOrder(fields, msgSeqNum);
         if (busy) {
             server.getCounters().recordLocalBusyReply(account.member());
@@ -355,17 +356,6 @@ final class SessionProtocol {
         server.getRequestParser().setRouteNumber(session.getRouteNumbers().getRouteNumber(fields));
         server.getInputs().appendInput(input);
         server.getAdmission().onRequestAppended(arrivalNs, transport.getWaitStartNs());
-    }
-
-    private void journalAlias(DirectBuffer input) {
-        checkMemoryShare();
-        server.getInputs().appendInput(input);
-    }
-
-    private void checkMemoryShare() {
-        if (account.protocol().isTrading() && server.getLimits().exceedsMemoryShare(account.session())) {
-            session.restrictToCancels();
-        }
     }
 
     private boolean refusesOrder(Fields fields, long msgSeqNum) {
@@ -393,12 +383,13 @@ final class SessionProtocol {
      * as a partition is down, and the member may have failed meanwhile, so its timeouts run on.
      */
     private void updateReading() {
-        boolean isJournalFull = server.getInputs().isJournalFull(loop.getNowNs())
+        boolean isPaused = server.getInputs().isJournalFull(loop.getNowNs())
+                || session.getThrottle().isPaused()
                 || (transport.hasBacklog() && session.countUnsavedMessages() >= MAX_UNSAVED_BACKLOG_COUNT);
-        if (isJournalFull) {
+        if (isPaused) {
             restartTimeouts();
         }
-        boolean hasCapacity = !isJournalFull && !server.getLimits().exceedsPendingRequestShare(account.session());
+        boolean hasCapacity = !isPaused && !server.getLimits().exceedsPendingRequestShare(account.session());
         if (!hasCapacity && loop.getNowNs() - lastReadNs > SECONDS.toNanos(MAX_UNREAD_SECONDS)) {
             logOut("too many unanswered requests to read a message within " + MAX_UNREAD_SECONDS + " s");
         }

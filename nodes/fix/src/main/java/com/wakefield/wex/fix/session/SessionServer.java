@@ -58,6 +58,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     private final FixCounters counters;
     private final BlockLoader blockLoader;
     private final ListStepScheduler listSteps;
+    private final GracePeriodClock gracePeriodClock;
     private final Int2ObjectHashMap<ActiveSession> sessions = new Int2ObjectHashMap<>();
     private final Set<FixConnection> connections = new LinkedHashSet<>();
     private final UnauthenticatedConnections<FixConnection> unauthenticated =
@@ -72,6 +73,13 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     private final MessageReader reader = new MessageReader();
     private FixDirectory directory;
 
+    /** What a node keeps across its epochs. */
+    public record NodeServices(
+            FixCounters counters,
+            BlockLoader blockLoader,
+            OrderLimits orderLimits,
+            GracePeriodClock gracePeriodClock) {}
+
     /** Call this on becoming the serving primary, when every entry is applied. Starts the day if it is new. */
     public SessionServer(
             EventLoop loop,
@@ -79,22 +87,21 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
             FixDirectory directory,
             FixState.Day day,
             long maxStateBytes,
-            FixCounters counters,
-            BlockLoader blockLoader,
-            OrderLimits orderLimits) {
+            NodeServices services) {
         this.loop = loop;
         this.replica = replica;
         this.state = replica.getStateMachine();
         this.startNs = loop.getNowNs();
         this.inputs = new InputWriter(replica);
         this.limits = new ShardLimits(state, maxStateBytes);
-        this.admission = new AdmissionControl(loop, replica, orderLimits);
+        this.admission = new AdmissionControl(loop, replica, services.orderLimits());
         this.readScheduler = new ReadScheduler(loop, admission::isBatchExpired);
         this.requestParser =
                 new RequestParser(day.tradingDay(), symbol -> getDirectory().isListed(symbol));
         this.directory = directory;
-        this.counters = counters;
-        this.blockLoader = blockLoader;
+        this.counters = services.counters();
+        this.blockLoader = services.blockLoader();
+        this.gracePeriodClock = services.gracePeriodClock();
         this.listSteps = new ListStepScheduler(loop, this);
         this.formatter = new MessageFormatter(loop.getClock());
         state.setListener(this);
@@ -156,7 +163,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     /** Closes the connections without a Logout, which would need a MsgSeqNum that only the next primary can assign. */
     @Override
     public void close() {
-        state.setListener(FixState.NO_LISTENER);
+        state.setListener(gracePeriodClock);
         listSteps.close();
         List.copyOf(connections).forEach(FixConnection::close);
         for (ActiveSession session : sessions.values()) {
@@ -170,6 +177,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
         ActiveSession active = sessions.get(session.getSession());
         if (active != null) {
             active.onLogonReplyApplied(msgSeqNum);
+            listSteps.addSession(session);
         }
     }
 
@@ -224,6 +232,19 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     @Override
     public void onListRequest(SessionState session) {
         listSteps.addSession(session);
+    }
+
+    @Override
+    public void onLogoff(SessionState session, long elapsedNs) {
+        gracePeriodClock.onLogoff(session, elapsedNs);
+    }
+
+    @Override
+    public void onReportInput(int receiver) {
+        ActiveSession active = sessions.get(receiver);
+        if (active != null) {
+            active.getLink().onReportSaved();
+        }
     }
 
     @Override
@@ -284,6 +305,15 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
         return requireNonNull(state.findSession(account.session()));
     }
 
+    @Nullable
+    ActiveSession findActiveSession(int session) {
+        return sessions.get(session);
+    }
+
+    GracePeriodClock getGracePeriodClock() {
+        return gracePeriodClock;
+    }
+
     BlockLoader getBlockLoader() {
         return blockLoader;
     }
@@ -332,9 +362,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     private void resumeSessions() {
         for (Account account : directory.getAccounts()) {
             SessionState session = state.findSession(account.session());
-            if (session != null) {
-                listSteps.addSession(session);
-            }
+
             if (session == null && directory.isInShard(account)) {
                 inputs.appendAccount(account, directory.getRules(account).getMemberId());
             } else if (session != null && session.getLoginNumber() > 0 && !sessions.containsKey(account.session())) {

@@ -11,6 +11,10 @@ final class ShardLimits {
     /** A session alone can take three quarters. */
     private static final int MULTIPLE_OF_FREE = 3;
 
+    // After its restriction, a session may grow by this fraction, and by at least a few pages of each table.
+    private static final int GROWTH_DIVISOR = 8;
+    private static final int MIN_GROWTH_BYTES = 32 * 1024;
+
     // In practice, unanswered requests are cancels for a partition that is down.
     private static final int MAX_PENDING_REQUEST_COUNT = 1_000_000;
     private static final int MAX_SESSION_PENDING_REQUEST_COUNT = 250_000;
@@ -32,6 +36,15 @@ final class ShardLimits {
     boolean exceedsMemoryShare(int session) {
         SessionState found = state.findSession(session);
         return found != null && exceedsShare(found.getMemoryBytes(), maxStateBytes - state.getNativeMemoryBytes());
+    }
+
+    boolean exceedsRestrictedGrowth(int session) {
+        SessionState found = state.findSession(session);
+        if (found == null || !found.hasExceededMemoryShare()) {
+            return false;
+        }
+        long baseBytes = found.getMemoryBytesAtRestriction();
+        return found.getMemoryBytes() - baseBytes > Math.max(MIN_GROWTH_BYTES, baseBytes / GROWTH_DIVISOR);
     }
 
     boolean exceedsPendingRequestShare(int session) {

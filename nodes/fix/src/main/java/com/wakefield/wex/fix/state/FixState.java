@@ -56,8 +56,6 @@ import org.jspecify.annotations.Nullable;
  * Sequence numbers, native IDs and every message to a member are derived from that, so they are the same on each node.
  */
 public final class FixState implements StateMachine {
-    /** The listener of a node that serves no sessions. */
-    public static final Listener NO_LISTENER = new Listener() {};
 
     /** Receives the effects of applied inputs. It must not append inputs during a call. */
     public interface Listener {
@@ -83,6 +81,12 @@ public final class FixState implements StateMachine {
 
         /** {@code session} needs a FixListStepInput. */
         default void onListRequest(SessionState session) {}
+
+        /** The grace period of {@code session} had run for {@code elapsedNs} when this input was appended. */
+        default void onLogoff(SessionState session, long elapsedNs) {}
+
+        /** A FixReportInput for session {@code receiver} is about to be applied. */
+        default void onReportInput(int receiver) {}
 
         /** A request has been answered with busy. */
         default void onBusyReply() {}
@@ -112,7 +116,7 @@ public final class FixState implements StateMachine {
     private final FixRequestInputDecoder requestInput = new FixRequestInputDecoder();
     private final FixReportInputDecoder reportInput = new FixReportInputDecoder();
     private final ReportDecoder report = new ReportDecoder();
-    private Listener listener = NO_LISTENER;
+    private Listener listener = new Listener() {};
     private @Nullable SessionState inputSession;
     private long allocatedBytesAtSelection;
     private Day day = new Day(0, 0, 0, 0, 0);
@@ -123,6 +127,7 @@ public final class FixState implements StateMachine {
     private long hashSeed;
     private long stateHash;
     private boolean followsLostJournal;
+    private boolean followsRestore;
     private boolean requiresJournalReplay;
 
     /** Returns the journal's day, whose {@code tradingDay} is 0 until it has started. */
@@ -181,6 +186,7 @@ public final class FixState implements StateMachine {
         output.writeLong(hashSeed);
         output.writeLong(stateHash);
         output.writeBoolean(followsLostJournal);
+        output.writeBoolean(followsRestore);
         output.writeLong(restartNs);
         arena.writeTo(output);
         output.writeInt(sessions.size());
@@ -205,6 +211,7 @@ public final class FixState implements StateMachine {
             return;
         }
         followsLostJournal = input.readBoolean();
+        followsRestore = input.readBoolean();
         restartNs = input.readLong();
         arena.readFrom(input);
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
@@ -288,27 +295,35 @@ public final class FixState implements StateMachine {
                         .getUnconfirmedReports()
                         .onConfirmation(confirmation.endPosition());
             }
-            case FixLogoffInputDecoder.TEMPLATE_ID -> {
-                SessionState session =
-                        selectSession(input.decode(new FixLogoffInputDecoder()).session());
-                session.gracePeriodStartNs = timestampNs;
-                session.getMessageStore().getUnconfirmedReports().onLogoff();
-            }
+            case FixLogoffInputDecoder.TEMPLATE_ID -> onLogoff(input.decode(new FixLogoffInputDecoder()), timestampNs);
             case FixDisconnectInputDecoder.TEMPLATE_ID ->
                 requests.cancelAllOrders(selectSession(
                         input.decode(new FixDisconnectInputDecoder()).session()));
             case FixRestrictInputDecoder.TEMPLATE_ID ->
-                selectSession(input.decode(new FixRestrictInputDecoder()).session()).exceededMemoryShare = true;
+                selectSession(input.decode(new FixRestrictInputDecoder()).session())
+                        .onRestriction();
             case FixAccountInputDecoder.TEMPLATE_ID ->
                 onAccount(input.decode(new FixAccountInputDecoder()), timestampNs);
             case FixStartDayInputDecoder.TEMPLATE_ID ->
                 onStartDay(input.decode(new FixStartDayInputDecoder()), timestampNs);
-            case FixRestoreInputDecoder.TEMPLATE_ID -> sessions.forEach(session -> session.onRestore(timestampNs));
+            case FixRestoreInputDecoder.TEMPLATE_ID -> {
+                followsRestore = true;
+                sessions.forEach(session -> session.onRestore(timestampNs));
+            }
             case FixUpgradeInputDecoder.TEMPLATE_ID ->
                 onUpgrade(getJournalFormat(
                         input.decode(new FixUpgradeInputDecoder()).formatVersion()));
             default -> throw input.createUnexpectedTypeException();
         }
+    }
+
+    private void onLogoff(FixLogoffInputDecoder input, long timestampNs) {
+        SessionState session = selectSession(input.session());
+        if (session.gracePeriodStartNs == 0) {
+            session.gracePeriodStartNs = timestampNs - input.elapsedNs();
+        }
+        session.getMessageStore().getUnconfirmedReports().onLogoff();
+        listener.onLogoff(session, input.elapsedNs());
     }
 
     private void onRoute(FixRouteInputDecoder input) {
@@ -359,6 +374,7 @@ public final class FixState implements StateMachine {
      * that session's message, which has the ClOrdID.
      */
     private void onReport(int receiver, ReportDecoder payload) {
+        listener.onReportInput(receiver);
         if (requireNonNull(findSession(receiver)).awaitsLogin) {
             return;
         }
@@ -463,6 +479,10 @@ public final class FixState implements StateMachine {
                 addSession(new SessionState.Identity(input.session(), input.memberId(), isDropCopy), timeUs + 1);
         session.hasLostHistory = followsLostJournal;
         session.ownExecIdCount = format.isBefore(FixFormat.V4) ? 0 : timeUs;
+        if (followsRestore && !format.isBefore(FixFormat.V6)) {
+            // The lost entries may have created this session too.
+            session.onRestore(timestampNs);
+        }
         if (format.isBefore(FixFormat.V4)) {
             sessions.stream()
                     .filter(source -> source.dropCopies.contains(session))

@@ -31,10 +31,27 @@ final class ListProcessor {
     /** Applies a FixListStepInput. */
     void runStep(SessionState session, Frame step) {
         ListRequests requests = session.getListRequests();
-        if (!requests.isEmpty()
-                && (requests.needsSymbols() ? sendSymbols(session, requests, step) : sendStatuses(session, requests))) {
+        if (requests.isEmpty()) {
+            return;
+        }
+        if (requests.decodeOldest().refusalReason() == FixReason.UNSUPPORTED_INSTRUCTION.getCode()) {
+            sendRefusal(session, requests.decodeOldest());
+            requests.removeOldest();
+        } else if (requests.needsSymbols() ? sendSymbols(session, requests, step) : sendStatuses(session, requests)) {
             requests.removeOldest();
         }
+    }
+
+    private void sendRefusal(SessionState session, FixRequestInputDecoder request) {
+        if (request.msgType() == FIX44MsgTypes.SecurityListRequest) {
+            sendMessage(session, request, startSecurityList(session).reason(request.refusalReason()), true);
+        } else {
+            sendEndWithoutOrder(session, request, request.refusalReason());
+        }
+    }
+
+    private FixOrderMessageEncoder startSecurityList(SessionState session) {
+        return outbox.startOrderMessage(FIX44MsgTypes.SecurityList, '0').execSequence(++session.ownExecIdCount);
     }
 
     /** Returns whether the list is complete, like {@link #sendStatuses}. */
@@ -47,10 +64,8 @@ final class ListProcessor {
                 offset < endOffset;
                 offset += frame.getLength()) {
             frame.wrap(step.getBuffer(), offset).decode(entry);
-            FixOrderMessageEncoder message = outbox.startOrderMessage(FIX44MsgTypes.SecurityList, '0')
-                    .execSequence(++session.ownExecIdCount)
-                    .lastPrice(entry.tickSize())
-                    .lastQuantity(entry.luldTier());
+            FixOrderMessageEncoder message =
+                    startSecurityList(session).lastPrice(entry.tickSize()).lastQuantity(entry.luldTier());
             message.order().symbol(entry.symbol()).price(entry.referencePrice()).quantity(entry.collarBasisPoints());
             sendMessage(session, request, message, entry.remainingCount() == 0);
             requests.cursor = entry.symbol();
@@ -99,7 +114,9 @@ final class ListProcessor {
     }
 
     private void sendEndWithoutOrder(SessionState session, FixRequestInputDecoder request, short reason) {
-        FixOrderMessageEncoder message = startStatus().reason(reason);
+        FixOrderMessageEncoder message = startStatus()
+                .reason(reason)
+                .matchId(reason == FixReason.UNSUPPORTED_INSTRUCTION.getCode() ? request.refusedTag() : 0);
         long symbol = request.request().symbol();
         message.order()
                 .symbol(symbol == Symbols.ALL ? RequestParser.INVALID_SYMBOL : symbol)

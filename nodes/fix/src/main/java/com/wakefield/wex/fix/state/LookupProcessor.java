@@ -16,7 +16,9 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 final class LookupProcessor {
     /** Bounds the work of one input. Each deferred input gets a result of its own. */
-    private static final int MAX_INPUTS_PER_RESULT = 1_000;
+    private static final int MAX_INPUTS_PER_RESULT = 100;
+
+    private static final int MAX_INPUTS_PER_RESULT_BEFORE_V6 = 1_000;
 
     private final FixState state;
     private final RequestProcessor requests;
@@ -59,7 +61,8 @@ final class LookupProcessor {
         } else if (UsedClOrdIds.isDigest(result.firstOrderId()) && needsLookup(session, oldest)) {
             requests.addRefusedClOrdId(session, oldest.getBuffer(), targetOffset, result.firstOrderId());
         }
-        long endNumber = inputs.getOldestNumber() + MAX_INPUTS_PER_RESULT;
+        long endNumber = inputs.getOldestNumber()
+                + (requests.isBeforeV6() ? MAX_INPUTS_PER_RESULT_BEFORE_V6 : MAX_INPUTS_PER_RESULT);
         do {
             Frame input = inputs.removeOldest();
             if (input.getType() == FixAliasInputDecoder.TEMPLATE_ID) {

@@ -3,6 +3,7 @@ package com.wakefield.wex.fix.state;
 import static java.util.Objects.requireNonNull;
 
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.wakefield.wex.fix.message.FixFormat;
 import com.wakefield.wex.fix.message.SessionMessages;
@@ -26,6 +27,7 @@ final class Outbox {
     private final FixState state;
     private final FixOrderMessageEncoder message = new FixOrderMessageEncoder();
     private final UnsafeBuffer buffer = Frame.allocateWithRoom(message, Attributes.MAX_REPORT_LENGTH);
+    private final FixOrderDecoder messageOrder = new FixOrderDecoder();
     private final Frame frame = new Frame();
     private final UnsafeBuffer exchangeAttributes =
             new UnsafeBuffer(new byte[Attributes.MAX_REPORT_LENGTH - Attributes.MAX_ORDER_LENGTH]);
@@ -80,6 +82,14 @@ final class Outbox {
         routeNumber = session.pendingRequests.getRouteNumber(request);
     }
 
+    /** Like {@link #replyTo} for a report of an order, which keeps the order's route if {@code request} has none. */
+    void reportTo(SessionState session, FixRequestInputDecoder request) {
+        if (session.pendingRequests.getRouteNumber(request) != Routes.NO_ROUTE
+                && !state.getFormat().isBefore(FixFormat.V6)) {
+            replyTo(session, request);
+        }
+    }
+
     void setOrderAttributes(Attributes attributes) {
         orderAttributesLength = attributes.copyTo(buffer, message.limit());
     }
@@ -91,6 +101,7 @@ final class Outbox {
 
     /** Returns the message's index in the session's store. */
     long sendOrderMessage(SessionState session) {
+        correctFilledStatus();
         reserveLogonSeqNum(session);
         buffer.putBytes(message.limit() + orderAttributesLength, exchangeAttributes, 0, exchangeAttributesLength);
         Frame.encode(message, buffer, 0, orderAttributesLength + exchangeAttributesLength);
@@ -138,5 +149,15 @@ final class Outbox {
         long index = session.getMessageStore().append(sentMessage, timestampNs, requireNonNull(output), entryChecksum);
         state.getListener().onMessage(session);
         return index;
+    }
+
+    /** Broken shares do not reopen, so such an order ends below its OrderQty. FIX calls that canceled. */
+    private void correctFilledStatus() {
+        FixOrderDecoder order = messageOrder.wrap(buffer, message.order().offset());
+        if (order.status() == OrdStatusValues.Filled
+                && order.filledQuantity() < order.quantity()
+                && !state.getFormat().isBefore(FixFormat.V6)) {
+            message.order().status((byte) OrdStatusValues.Canceled);
+        }
     }
 }

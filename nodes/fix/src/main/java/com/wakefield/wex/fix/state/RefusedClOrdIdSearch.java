@@ -11,6 +11,7 @@ public final class RefusedClOrdIdSearch {
     /** Bounds the work of one event loop iteration. */
     private static final int MAX_BLOCKS_PER_STEP = 8;
 
+    private static final int MAX_RESULTS_PER_STEP = 100;
     private static final int MAX_INPUT_COUNT = 10_000;
     private static final long NOT_SOUGHT = Long.MIN_VALUE;
 
@@ -22,6 +23,7 @@ public final class RefusedClOrdIdSearch {
     private final long firstInputNumber;
     private final long blockCount;
     private long nextBlockIndex;
+    private int resultCount;
 
     /** Receives the fields of a FixLookupInput. */
     public interface ResultHandler {
@@ -39,7 +41,7 @@ public final class RefusedClOrdIdSearch {
         Arrays.stream(fingerprints).forEach(fingerprint -> firstOrderIdsByFingerprint.put(fingerprint, 0));
     }
 
-    /** Reads further blocks. After the last, it passes the result for each input to {@code handler}. */
+    /** Reads further blocks. After the last, each call passes the results for further inputs to {@code handler}. */
     public boolean tryFinish(ResultHandler handler) {
         for (int count = 0; nextBlockIndex < blockCount; count++, nextBlockIndex++) {
             if (count == MAX_BLOCKS_PER_STEP) {
@@ -52,10 +54,16 @@ public final class RefusedClOrdIdSearch {
             }
             searchBlock(block);
         }
-        for (int index = 0; index < fingerprints.length; index++) {
-            handler.onResult(firstInputNumber + index, blockCount, firstOrderIdsByFingerprint.get(fingerprints[index]));
+        // A further block makes the remaining results void.
+        if (ids.getBlockCount() != blockCount) {
+            return true;
         }
-        return true;
+        int endCount = Math.min(fingerprints.length, resultCount + MAX_RESULTS_PER_STEP);
+        for (; resultCount < endCount; resultCount++) {
+            long firstOrderId = firstOrderIdsByFingerprint.get(fingerprints[resultCount]);
+            handler.onResult(firstInputNumber + resultCount, blockCount, firstOrderId);
+        }
+        return resultCount == fingerprints.length;
     }
 
     /** The newest entry of a ClOrdID counts. */

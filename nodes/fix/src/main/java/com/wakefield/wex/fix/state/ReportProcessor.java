@@ -195,7 +195,7 @@ final class ReportProcessor {
             ClOrdIds.copyId(pending, order.update());
         }
         byte side = SideIndex.getSide(order);
-        long index = sendEvent(session, order, isSideCancel);
+        long index = sendEvent(session, order, pending);
         if (!session.getIdentity().isDropCopy()) {
             session.events.addEvent(report.partition(), report.reportSequence(), index);
         }
@@ -235,7 +235,7 @@ final class ReportProcessor {
                     outbox.startOrderMessage(FIX44MsgTypes.ExecutionReport, ExecTypeValues.Canceled)
                             .reason(notice.reasonRaw())
                             .execSequence(++session.ownExecIdCount);
-                    sendEvent(session, order, false);
+                    sendEvent(session, order, null);
                 });
         session.events.addNotice(
                 notice.partition(),
@@ -299,14 +299,17 @@ final class ReportProcessor {
     }
 
     /** Completes the started execution report with {@code order}, sends it, and returns its index. */
-    private long sendEvent(SessionState session, Order order, boolean isSideCancel) {
+    private long sendEvent(SessionState session, Order order, @Nullable FixRequestInputDecoder answered) {
         outbox.setOrder(order);
+        if (answered != null) {
+            outbox.reportTo(session, answered);
+        }
         long index = outbox.sendOrderMessage(session);
         if (state.getFormat().isBefore(FixFormat.V4)) {
             session.dropCopies.forEach(outbox::sendOrderMessage);
         }
         if (!order.isOpen()) {
-            closeOrder(session, order, isSideCancel);
+            closeOrder(session, order, answered != null && SideCancelProcessor.isPartOfSideCancel(answered));
         }
         return index;
     }

@@ -1,28 +1,24 @@
 package com.wakefield.wex.fix.state;
 
+import static com.wakefield.wex.fix.state.ReplaceValidator.NO_TAG;
+
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.CxlRejResponseToValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.ExecTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.MassCancelRequestTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
-import com.paritytrading.philadelphia.fix44.FIX44Enumerations.TimeInForceValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
-import com.paritytrading.philadelphia.fix44.FIX44Tags;
-import com.wakefield.wex.fix.message.AttributeFields;
 import com.wakefield.wex.fix.message.FixFormat;
 import com.wakefield.wex.fix.message.FixReason;
-import com.wakefield.wex.fix.message.WexTags;
 import com.wakefield.wex.fix.orders.ClOrdIdSet;
 import com.wakefield.wex.fix.orders.ClOrdIds;
 import com.wakefield.wex.fix.orders.Order;
 import com.wakefield.wex.fix.orders.OrderTable;
-import com.wakefield.wex.fix.orders.SideIndex;
 import com.wakefield.wex.fix.orders.UsedClOrdIds;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.Symbols;
-import com.wakefield.wex.protocol.attribute.Attribute;
 import com.wakefield.wex.protocol.attribute.AttributeDecoder;
 import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Action;
@@ -31,7 +27,6 @@ import com.wakefield.wex.protocol.codec.FixOrderEncoder;
 import com.wakefield.wex.protocol.codec.FixOrderMessageEncoder;
 import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;
 import com.wakefield.wex.protocol.codec.FixRequestInputEncoder;
-import com.wakefield.wex.protocol.codec.OrderType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -39,11 +34,13 @@ import org.jspecify.annotations.Nullable;
 /** Applies members' application messages: it refuses each, or turns it into a native request. */
 final class RequestProcessor {
     private static final short NO_REASON = 0;
-    private static final int NO_TAG = 0;
 
     // The IDs that a session has not used up stay in memory up to this fraction of its used ones.
     private static final int UNRECORDED_ALIAS_DIVISOR = 20;
     private static final int MIN_UNRECORDED_ALIAS_LIMIT = 1_000;
+
+    /** The ClOrdIDs of member-wide mass cancels that a session may use past its limit. */
+    private static final int MAX_EXTRA_CL_ORD_ID_COUNT = 1_000;
 
     private final FixState state;
     private final Outbox outbox;
@@ -87,12 +84,14 @@ final class RequestProcessor {
         } else if (reason == NO_REASON && !Requests.isCancel(action) && !canForwardOrder(session, input)) {
             reason = FixReason.BUSY.getCode();
         }
-        // Past the limit a cancel's ID is not recorded. Repeating it is harmless, as no new order can follow.
+        // Past the limit a cancel's ID is not recorded. Repeating it is harmless, as the session has no later order.
         long key = ClOrdIdSet.NO_KEY;
-        if (!session.exceededMemoryShare && clOrdId.size() < state.getDay().maxClOrdIdCount()) {
+        boolean isMemberWide = coversOtherSessions(input);
+        if ((!session.exceededMemoryShare && clOrdId.size() < state.getDay().maxClOrdIdCount())
+                || (isMemberWide && session.extraClOrdIdCount++ < MAX_EXTRA_CL_ORD_ID_COUNT)) {
             clOrdId.markUsed();
             key = clOrdId.createKey();
-        } else if (!Requests.isCancel(action) && reason != FixReason.UNVERIFIABLE_RESEND.getCode()) {
+        } else if ((isMemberWide || !Requests.isCancel(action)) && reason != FixReason.UNVERIFIABLE_RESEND.getCode()) {
             reason = FixReason.CL_ORD_ID_LIMIT.getCode();
         }
         switch (action) {
@@ -208,6 +207,12 @@ final class RequestProcessor {
         return input.refusalReason();
     }
 
+    private boolean coversOtherSessions(FixRequestInputDecoder input) {
+        return OrderFlags.coversAllSessions(input.request().flags())
+                && input.refusalReason() == NO_REASON
+                && !isBeforeV6();
+    }
+
     /** Even a complete replay lacks the ClOrdIDs that were forwarded under an earlier format, or not at all. */
     private boolean mayRepeatLostRequest(SessionState session, FixRequestInputDecoder input) {
         boolean isUnverified = Booleans.decode(input.possResend())
@@ -281,7 +286,9 @@ final class RequestProcessor {
             rejectForTarget(session, input, order);
             return;
         }
-        int changedTag = input.request().action() == Action.REPLACE ? findChangedTag(input, order) : NO_TAG;
+        int changedTag = input.request().action() == Action.REPLACE
+                ? ReplaceValidator.findChangedTag(input, attributes, order, state.getFormat())
+                : NO_TAG;
         if (reason != NO_REASON) {
             sendReject(session, input, order, reason);
         } else if (changedTag != NO_TAG) {
@@ -420,6 +427,7 @@ final class RequestProcessor {
             if (!order.hasClOrdId()) {
                 ClOrdIds.copyId(input, message.order());
             }
+            outbox.reportTo(session, input);
             outbox.sendOrderMessage(session);
         } else if (order == null && mayRepeatLostRequest(session, input)) {
             sendReject(session, input, null, FixReason.UNVERIFIABLE_RESEND.getCode());
@@ -545,6 +553,10 @@ final class RequestProcessor {
                 : orders.findByFirstOrderId(refusedTarget);
     }
 
+    boolean isBeforeV6() {
+        return state.getFormat().isBefore(FixFormat.V6);
+    }
+
     boolean isBeforeV5() {
         return state.getFormat().isBefore(FixFormat.V5);
     }
@@ -555,35 +567,6 @@ final class RequestProcessor {
 
     private boolean isV2() {
         return state.getFormat() == FixFormat.V2;
-    }
-
-    /** Returns a tag that {@code replace} cannot change, but in which it differs from {@code order}. */
-    private int findChangedTag(FixRequestInputDecoder replace, Order order) {
-        if (replace.request().symbol() != order.read().symbol()) {
-            return FIX44Tags.Symbol;
-        }
-        if (replace.request().orderType() != OrderType.LIMIT) {
-            return FIX44Tags.OrdType;
-        }
-        if (order.hasKnownTerms()
-                ? replace.side() != order.read().side()
-                : !SideIndex.coversSide(replace.side(), SideIndex.getSide(order))) {
-            return FIX44Tags.Side;
-        }
-        if (replace.timeInForce() != (order.hasKnownTerms() ? order.read().timeInForce() : TimeInForceValues.Day)) {
-            return FIX44Tags.TimeInForce;
-        }
-        Attribute changedAttribute =
-                order.findChangedAttribute(attributes, replace.request().quantity());
-        if (changedAttribute != null) {
-            return AttributeFields.getTag(changedAttribute);
-        }
-        int changedFlags =
-                order.getDifferingFlags(replace.request().flags(), state.getFormat()) & replace.statedFlags();
-        if (changedFlags == OrderFlags.NONE) {
-            return NO_TAG;
-        }
-        return OrderFlags.isPostOnly(changedFlags) ? FIX44Tags.ExecInst : WexTags.SELF_TRADE_PREVENTION;
     }
 
     private static void describeRejectedOrder(FixRequestInputDecoder input, FixOrderEncoder order) {

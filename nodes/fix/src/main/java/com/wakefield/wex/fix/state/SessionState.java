@@ -66,6 +66,7 @@ public final class SessionState {
 
     long nextInboundSeqNum = 1;
     long unrecordedAliasCount;
+    long extraClOrdIdCount;
     long ownExecIdCount;
     long gracePeriodStartNs;
     long lastCancelMemberTimeMs;
@@ -81,6 +82,8 @@ public final class SessionState {
     boolean hasReplayedDay;
     /** Whether a stream has been rewound since the newest login, whose reports are therefore ignored. */
     boolean awaitsLogin;
+
+    private long memoryBytesAtRestriction;
 
     private final Arena arena;
     private final long hashSeed;
@@ -186,6 +189,18 @@ public final class SessionState {
     /** Returns the native memory that the session's inputs have added. It may differ between nodes. */
     public long getMemoryBytes() {
         return memoryBytes;
+    }
+
+    /** Returns {@link #getMemoryBytes} from when the session exceeded its share. */
+    public long getMemoryBytesAtRestriction() {
+        return memoryBytesAtRestriction;
+    }
+
+    void onRestriction() {
+        if (!exceededMemoryShare) {
+            exceededMemoryShare = true;
+            memoryBytesAtRestriction = memoryBytes;
+        }
     }
 
     /** Passes the unanswered native requests to {@code handler}, oldest first. */
@@ -317,6 +332,8 @@ public final class SessionState {
         }
         output.writeLong(lastCancelMemberTimeMs);
         output.writeLong(memoryBytes);
+        output.writeLong(memoryBytesAtRestriction);
+        output.writeLong(extraClOrdIdCount);
         output.writeBoolean(exceededMemoryShare);
         output.writeBoolean(hasLostHistory);
         output.writeBoolean(hasUnrecoverableClOrdIds);
@@ -362,6 +379,8 @@ public final class SessionState {
 
         lastCancelMemberTimeMs = input.readLong();
         memoryBytes = input.readLong();
+        memoryBytesAtRestriction = input.readLong();
+        extraClOrdIdCount = input.readLong();
         exceededMemoryShare = input.readBoolean();
         hasLostHistory = input.readBoolean();
         hasUnrecoverableClOrdIds = input.readBoolean();

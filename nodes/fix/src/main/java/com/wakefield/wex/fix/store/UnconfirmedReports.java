@@ -44,7 +44,7 @@ public final class UnconfirmedReports {
 
     public void onReport(long messageIndex, boolean needsConfirmation) {
         if (needsConfirmation || !loggedOn) {
-            messageIndexes.append(messageIndex);
+            messageIndexes.appendAscending(messageIndex);
         }
     }
 

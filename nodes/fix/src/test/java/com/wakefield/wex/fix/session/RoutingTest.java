@@ -55,6 +55,20 @@ class RoutingTest {
     }
 
     @Test
+    void shouldAnswerAReplaceACancelAndARetryOnTheirOwnRoutes() {
+        hub.enterOrder("11=A|115=ALPHA|50=TRADING");
+
+        hub.sendOrder("35=G|11=B|41=A|38=200|115=ALPHA|50=RISK");
+        hub.expectMessage("150=5|128=ALPHA|57=RISK");
+        hub.sendOrder("11=A|97=Y|115=BETA");
+        hub.expectMessage("150=I|128=BETA");
+        exchange.logOn("fix-2").enterOrder("11=sell|54=2");
+        hub.expectMessage("150=F|128=ALPHA|57=TRADING");
+        hub.send("35=F|11=C|41=B|115=ALPHA|50=RISK");
+        hub.expectMessage("150=4|128=ALPHA|57=RISK");
+    }
+
+    @Test
     void shouldNotRouteADropCopy() {
         hub.enterOrder("11=A|115=ALPHA");
 

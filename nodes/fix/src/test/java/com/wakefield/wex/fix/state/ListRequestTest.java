@@ -94,17 +94,33 @@ class ListRequestTest {
     @ParameterizedTest
     @CsvSource({
         "35=AF|585=7, 584",
-        "35=AF|584=A|585=8, 585",
+        "35=AF|584=A|585=9, 585",
         "35=AF|584=A|585=1, 55",
-        "35=AF|584=A|585=7|54=3, 54",
+        "35=AF|584=A|585=7|54=Z, 54",
         "35=x|559=4, 320",
-        "35=x|320=A|559=1, 559",
-        "35=x|320=A|559=4|263=1, 263"
+        "35=x|320=A|559=5, 559",
+        "35=x|320=A|559=4|263=3, 263"
     })
-    void shouldRejectAnUnsupportedRequestAndNameItsTag(String request, String expectedTag) {
+    void shouldRejectAnInvalidRequestAndNameItsTag(String request, String expectedTag) {
         member.send(request);
 
         member.expectMessage("35=3|371=" + expectedTag);
+        member.expectSilence();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "35=AF|584=A|585=8, 150=I|39=8|584=A|912=Y|5002=106|58=unsupported field or value: tag 585 (MassStatusReqType)",
+        "35=AF|584=A|585=7|54=3, 150=I|39=8|584=A|912=Y|5002=106",
+        "35=x|320=A|559=0, 35=y|320=A|560=1|893=Y",
+        "35=x|320=A|559=4|263=1, 35=y|320=A|560=1|893=Y"
+    })
+    void shouldRefuseAnUnsupportedRequestWithItsId(String request, String expectedReply) {
+        member.enterOrder("11=open");
+
+        member.send(request);
+
+        member.expectMessage(expectedReply);
         member.expectSilence();
     }
 

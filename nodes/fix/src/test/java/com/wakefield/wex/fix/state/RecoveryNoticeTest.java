@@ -1,5 +1,6 @@
 package com.wakefield.wex.fix.state;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.protocol.Booleans;
@@ -10,6 +11,7 @@ import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.BooleanType;
 import com.wakefield.wex.protocol.codec.FixAccountInputEncoder;
 import com.wakefield.wex.protocol.codec.FixLinkInputEncoder;
+import com.wakefield.wex.protocol.codec.FixRestoreInputEncoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import java.io.IOException;
 import java.util.List;
@@ -165,6 +167,29 @@ class RecoveryNoticeTest {
         applyReport(TRADER, 1_004, ReportType.CANCELED, 70, 0);
 
         assertThat(formatLastMessage(TRADER)).contains("|150=4|", "|38=100|", "|14=30|");
+    }
+
+    @Test
+    void shouldNotCallAnOrderFilledThatLacksBrokenShares() {
+        createSessions();
+        applyReport(TRADER, 1, ReportType.ACCEPTED, 100, 100);
+        applyReport(TRADER, 2, ReportType.FILLED, 30, 70);
+        applyReport(TRADER, 3, ReportType.BROKEN, 30, 70);
+
+        applyReport(TRADER, 4, ReportType.FILLED, 70, 0);
+
+        assertThat(formatLastMessage(TRADER)).contains("|150=F|39=4|", "|38=100|", "|151=0|14=70|");
+    }
+
+    @Test
+    void shouldRequireAResetOfASessionThatIsCreatedAfterARestore() throws IOException {
+        shard.applyInput(Frame.allocate(new FixRestoreInputEncoder()));
+        shard.restoreSnapshot(shard.writeSnapshot());
+
+        createSessions();
+
+        assertThat(requireNonNull(shard.getState().findSession(TRADER)).getNextInboundSeqNum())
+                .isEqualTo(SessionState.RESET_REQUIRED);
     }
 
     private String formatLastMessage(int session) {

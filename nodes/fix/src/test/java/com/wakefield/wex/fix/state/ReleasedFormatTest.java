@@ -35,9 +35,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * The files in format-2, format-3 and format-4 are from the three releases: a shard's journal, its snapshot while three
- * requests are pending, and the messages that it stored. Each journal has the inputs whose results differ in later
- * formats.
+ * The files in format-2 to format-5 are from the four releases: a shard's journal, its snapshot while three requests
+ * are pending, and the messages that it stored. Each journal has the inputs whose results differ in later formats. That
+ * of format 5 continues the previous one with an upgrade.
  */
 class ReleasedFormatTest {
     private static final int BUYER = 3;
@@ -49,7 +49,8 @@ class ReleasedFormatTest {
     private enum Release {
         FIRST("format-2", 51_099, 8_230_837_124_873_060_626L),
         SECOND("format-3", 54_104, -9_014_547_535_460_778_766L),
-        THIRD("format-4", 94_010, 6_039_823_356_072_132_301L);
+        THIRD("format-4", 94_010, 6_039_823_356_072_132_301L),
+        FOURTH("format-5", 94_010, 787_877_378_436_991_532L);
 
         private final String directory;
         private final int snapshotPosition;
@@ -75,7 +76,16 @@ class ReleasedFormatTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"FIRST,false", "FIRST,true", "SECOND,false", "SECOND,true", "THIRD,false", "THIRD,true"})
+    @CsvSource({
+        "FIRST,false",
+        "FIRST,true",
+        "SECOND,false",
+        "SECOND,true",
+        "THIRD,false",
+        "THIRD,true",
+        "FOURTH,false",
+        "FOURTH,true"
+    })
     void shouldReplayTheJournalToTheSameMessages(Release release, boolean takesSnapshot) throws IOException {
         replayJournal(release, takesSnapshot);
 
