@@ -9,3 +9,6 @@ test=admin.site.SiteConfigsTest#shouldBecomeTheStandbyOfItsSuccessorDespiteALate
 test=simulator.site.PromotionScenarioTest#shouldStopAnOldSiteThatStillTradesOnceAMemberShowsItsSuccessorsToken \
   define_mutation ignore-a-successors-token SiteTokens \
   'successorListener.accept(generation);' ''
+test=simulator.site.PromotionOverlapTest#shouldStayFencedWhenAPausedChangeOfTheConfigurationResumes \
+  define_mutation let-a-late-change-undo-the-fence SiteFile \
+  'current == null || next == null' 'current != null || next == null'

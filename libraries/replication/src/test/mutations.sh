@@ -275,9 +275,9 @@ test=gateway.forwarding.OverloadDelayTest#shouldSequenceTheBacklogOfAPausedPrima
   define_mutation apply-two-slices-at-the-primary ReplicaProtocol \
   'workCount += applySavedEntries();' \
   'workCount += storage.applyUpTo(state.getSavedPosition()) + storage.applyUpTo(state.getSavedPosition());'
-test=simulator.site.PromotionScenarioTest#shouldNameEveryLostReportAfterTheLossOfASiteWithACrashAtEachStep \
-  define_mutation take-an-interrupted-promotion-for-the-last-entry FencedJournal \
-  'forks.addFirst(entry.get());' ''
+test=simulator.site.PromotionLossTest#shouldPrintTheLossAfterTwoOldReplicasHaveLostTheirDisks \
+  define_mutation trust-the-answer-of-an-emptied-replica JournalEvidence \
+  'doubtfulCount >= 2' 'false'
 test=simulator.site.BackupScenarioTest \
   define_mutation restore-without-syncing-the-copies StoredLogs \
   'output.sync();' ''

@@ -4,16 +4,13 @@ import com.wakefield.wex.admin.Operation;
 import com.wakefield.wex.cli.admin.client.AdminClient;
 import com.wakefield.wex.cli.admin.client.NodeReplies;
 import com.wakefield.wex.cli.admin.options.AdminSubcommand;
-import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.ConfigVersion;
-import com.wakefield.wex.config.SiteFile;
 import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.transport.Clock;
 import com.wakefield.wex.transport.system.SystemClock;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -23,13 +20,13 @@ import picocli.CommandLine.Option;
         sortOptions = false,
         description = {
             "Makes the standby site of D the exchange, halted until 'wex admin resume --market', and prints what was lost.",
-            "It first fences the old site and fetches its last entries. If all of that site's replicas answer, nothing is lost and open orders stay. The old site then becomes the standby. If the command is interrupted, repeat it."
+            "It first fences the old site and fetches its last entries. If all of that site's replicas answer and are intact, nothing is lost and open orders stay. The old site then becomes the standby. If the command is interrupted, repeat it."
         })
 public final class PromoteCommand extends AdminSubcommand {
     @Option(
             names = "--old-site-is-fenced",
             description =
-                    "States that members cannot reach the old site. Required if one of its replicas does not answer, or this site lags.")
+                    "States that members cannot reach the old site. Allows a loss, and is required if one of its replicas does not answer, or this site lags.")
     private boolean isOldSiteFenced;
 
     @Option(
@@ -66,22 +63,14 @@ public final class PromoteCommand extends AdminSubcommand {
         }
 
         @Override
-        public ConfigVersion getVersion() {
-            return client.getVersion();
+        public ConfigVersion readVersion() {
+            return client.refreshVersion();
         }
 
         @Override
         public <Q extends Record, R extends Record> NodeReplies<R> callNodes(
                 List<NodeConfig> nodes, Operation<Q, R> operation, Q request, Duration timeout) {
             return client.callNodes(nodes, operation, request, timeout);
-        }
-
-        @Override
-        public void publishSite(UnaryOperator<SiteFile> editor) {
-            client.publishConfig(draft -> editor.apply(SiteFile.find(ConfigFiles.read(draft.path()))
-                                    .orElseThrow())
-                            .write(draft.path()))
-                    .requireComplete();
         }
     }
 }

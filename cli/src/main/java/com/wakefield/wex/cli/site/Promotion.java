@@ -1,20 +1,18 @@
 package com.wakefield.wex.cli.site;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import com.wakefield.wex.admin.Empty;
-import com.wakefield.wex.admin.SiteMonitor;
-import com.wakefield.wex.admin.SiteMonitor.SiteState;
+import com.wakefield.wex.admin.OperationException;
+import com.wakefield.wex.cli.admin.client.ConfigBallot;
 import com.wakefield.wex.cli.admin.client.NodeReplies;
 import com.wakefield.wex.cli.output.TextTable;
-import com.wakefield.wex.config.ConfigOrdinal;
+import com.wakefield.wex.cli.site.SetHandover.Replicas;
+import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.SiteFile;
 import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.cluster.NodeKind;
-import com.wakefield.wex.config.text.EnumNames;
-import com.wakefield.wex.replication.backup.JournalCut;
+import com.wakefield.wex.config.market.LostHistory;
+import com.wakefield.wex.replication.backup.JournalEvidence;
 import com.wakefield.wex.replication.backup.OperatorFork;
 import com.wakefield.wex.server.MaintenanceOperations;
 import com.wakefield.wex.server.MaintenanceOperations.NodeState;
@@ -22,19 +20,21 @@ import com.wakefield.wex.server.site.FencedNode;
 import com.wakefield.wex.transport.node.Node;
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashMap;
+import java.time.Instant;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Makes a standby site the exchange. Each step leaves a state from which the promotion can be repeated. */
+/**
+ * Makes a standby site the exchange. It checks what it can, fences both sites, completes the journals, and commits with
+ * one change of the configuration. Until then it has only copied entries, so either site can be promoted next.
+ */
 public record Promotion(OperatorClient client, Request request, PrintWriter output, Consumer<String> progress) {
-    /** For a node that the promotion can do without. A lost one sends no refusal, and the market is down meanwhile. */
-    private static final Duration OPTIONAL_NODE_TIMEOUT = Duration.ofSeconds(3);
+    private static final String FLAG_ADVICE =
+            "; to accept a loss, make sure that members cannot reach the old site, and add --old-site-is-fenced";
 
     /** The options of {@code wex cluster promote}, and its audit record. {@code timeout} applies to each step. */
     public record Request(
@@ -45,19 +45,33 @@ public record Promotion(OperatorClient client, Request request, PrintWriter outp
             String operatorName,
             String commandText) {}
 
+    private record Sites(NewSite newSite, OldSite oldSite) {}
+
+    /** The ballot whose revision is the new generation, and the files that it publishes. */
+    private record Activation(ConfigBallot ballot, ConfigFiles files) {}
+
     /** Returns once members can cancel at the site, or throws an exception that says what to do. */
     public void promoteSite() {
-        ConfigVersion version = client.getVersion();
-        SiteFile siteFile = version.site()
-                .orElseThrow(
-                        () -> new IllegalArgumentException(version.directory().path() + " is not a standby site"));
-        SiteClient site = new SiteClient(client, version.config().nodes(), request.timeout());
-        if (siteFile.role() == SiteFile.Role.ACTIVE) {
+        ConfigVersion version = client.readVersion();
+        if (version.site().isEmpty()) {
+            throw new IllegalArgumentException(version.directory().path() + " is not a standby site");
+        }
+        SiteClient caller = new SiteClient(client, List.of(), request.timeout());
+        if (version.getSiteRole() == SiteFile.Role.ACTIVE) {
             progress.accept("this site is already active");
         } else {
-            activateSite(site, siteFile);
+            Sites sites = runPhase("nothing has changed, because ", "", () -> checkSites(caller, version));
+            Activation activation = runPhase(
+                    "this site is not active, and the other may be fenced, because ",
+                    "; repeat the command, or promote the other site",
+                    () -> prepareActivation(sites));
+            runPhase("this site may not be active, because ", "; repeat the command", () -> {
+                sites.newSite().activateNodes(activation.ballot(), activation.files());
+                return activation;
+            });
         }
-        NodeReplies<NodeState> states = waitUntilServing(new SiteClient(client, site.nodes(), OPTIONAL_NODE_TIMEOUT));
+        NodeReplies<NodeState> states =
+                waitUntilServing(caller.withNodes(client.readVersion().config().nodes()));
         if (!states.failures().isEmpty()) {
             progress.accept("warning: " + states.describeFailures());
         }
@@ -72,8 +86,8 @@ public record Promotion(OperatorClient client, Request request, PrintWriter outp
                 .toList();
         long deadlineNs = client.getClock().getMonotonicNs() + request.timeout().toNanos();
         while (true) {
-            NodeReplies<NodeState> states =
-                    site.pollNodes(nodes, MaintenanceOperations.STATE, Promotion::isServing, site.timeout());
+            NodeReplies<NodeState> states = site.withTimeout(SiteClient.OPTIONAL_NODE_TIMEOUT)
+                    .pollNodes(nodes, MaintenanceOperations.STATE, new Empty(), Promotion::isServing);
             Set<NodeConfig> servingNodes = states.replies().keySet();
             if (site.listNodesWithoutQuorum(servingNodes).isEmpty()
                     && servingNodes.stream().anyMatch(node -> node.kind() == NodeKind.GATEWAY)) {
@@ -94,144 +108,161 @@ public record Promotion(OperatorClient client, Request request, PrintWriter outp
                 || (state.role() == Node.Role.UP && state.ready());
     }
 
-    private void activateSite(SiteClient site, SiteFile siteFile) {
-        site.waitForNodes(
-                site.listReplicas(),
-                SiteMonitor.QUERY,
-                state -> true,
-                Duration.ZERO,
-                "nothing has changed, because a promotion needs every replica and FIX gateway of this site");
-        Map<NodeConfig, JournalCut> oldCuts = fenceOldSite(site, siteFile);
-        client.publishSite(Promotion::fenceSite);
-        Map<NodeConfig, JournalCut> cuts = site.waitForNodes(
-                site.listReplicas(),
-                FencedNode.READ_CUT,
-                cut -> true,
-                site.timeout(),
-                "this site has not stopped following; repeat the command");
-        List<SetHandover> handovers = new ArrayList<>();
-        for (List<NodeConfig> replicas : site.listReplicaSets()) {
-            String setName = client.getVersion().config().getReplicaSetName(replicas.get(0));
-            SetHandover handover =
-                    SetHandover.completeJournal(site, selectSet(cuts, setName), selectSet(oldCuts, setName), progress);
-            handover.extendPeers(site, selectSet(cuts, setName));
-            handovers.add(handover);
+    /** Says in which state a failure of {@code phase} leaves the sites. */
+    private static <T> T runPhase(String state, String advice, Supplier<T> phase) {
+        try {
+            return phase.get();
+        } catch (OperationException e) {
+            throw new OperationException(state + e.getMessage() + advice, e);
         }
-        boolean lossless = handovers.stream().allMatch(SetHandover::lossless);
-        List<JournalCut> allCuts =
-                Stream.concat(cuts.values().stream(), oldCuts.values().stream()).toList();
-        OperatorFork fork = new OperatorFork(
-                OperatorFork.chooseRecoveryNumber(allCuts, 0, client.getClock().getWallClockNs()),
+    }
+
+    /** Changes nothing but how far this site has followed the other. */
+    private Sites checkSites(SiteClient caller, ConfigVersion version) {
+        NewSite newSite = NewSite.queryNodes(caller, version, progress);
+        OldSite oldSite = OldSite.queryNodes(
+                caller, newSite.getSiteFile(), version.directory().path(), progress);
+        requireWholeSite(newSite, oldSite, "the old site may still trade");
+        ConfigFiles files = newSite.deriveFiles(oldSite, SiteFile.Role.STANDBY);
+        boolean stopsTrading = !request.isOldSiteFenced() && oldSite.isActive();
+        if (!isSameDay(files, version.files()) || (stopsTrading && version.getSiteRole() == SiteFile.Role.FENCED)) {
+            newSite.publishFiles(files);
+            newSite = NewSite.queryNodes(caller, client.readVersion(), progress);
+        }
+        Optional<String> obstacle = newSite.findObstacle(files);
+        if (!stopsTrading) {
+            obstacle.ifPresent(cause -> progress.accept("warning: " + cause));
+        } else if (obstacle.isPresent()) {
+            throw new OperationException("this site could not serve everyone: " + obstacle.get());
+        } else {
+            SiteClient site = newSite.client();
+            SiteClient.requireAll(
+                    site.pollNodes(
+                            site.listReplicas(),
+                            MaintenanceOperations.STATE,
+                            new Empty(),
+                            state -> state.role() == Node.Role.STANDBY && state.ready()),
+                    "this site lags or is repairing its logs, and the market would be down until it has caught up");
+        }
+        return new Sites(newSite, oldSite);
+    }
+
+    private Activation prepareActivation(Sites sites) {
+        NewSite newSite = sites.newSite();
+        SiteClient site = newSite.client();
+        OldSite oldSite = sites.oldSite().fenceNodes();
+        requireWholeSite(newSite, oldSite, "the old site has not confirmed the fence");
+        ConfigFiles files = newSite.deriveFiles(oldSite, SiteFile.Role.FENCED);
+        if (!isSameDay(files, newSite.version().files())) {
+            throw new OperationException("the old site has begun another trading day meanwhile");
+        }
+        newSite.publishFiles(files);
+        // Of two promotions in opposite directions, at least one reserves the other's site after the other has.
+        ConfigBallot ballot = newSite.reserveActivation(files);
+        boolean isExclusive = tryAbortOtherPromotion(oldSite);
+        int dayCounter = files.toOrdinal().dayCounter();
+        Replicas own = new Replicas(
+                SiteClient.requireAll(
+                        site.readEvidence(site.listReplicas(), dayCounter), "this site has not stopped following"),
+                isExclusive && SiteFile.find(files).orElseThrow().wasActive());
+        NodeReplies<JournalEvidence> oldJournals =
+                site.readEvidence(oldSite.isCurrent() ? oldSite.listAnsweringReplicas() : List.of(), dayCounter);
+        if (!oldJournals.failures().isEmpty()) {
+            progress.accept("warning: the old site has not supplied all journals: " + oldJournals.describeFailures());
+        }
+        Replicas old = new Replicas(oldJournals.replies(), isExclusive && oldSite.wasActive());
+        List<SetHandover> handovers = site.listReplicaSets().stream()
+                .map(replicas -> newSite.version().config().getReplicaSetName(replicas.get(0)))
+                .map(name -> SetHandover.completeJournal(site, own.selectSet(name), old.selectSet(name)))
+                .toList();
+        handovers.forEach(handover -> handover.lossCause()
+                .ifPresent(cause -> allowLoss(handover.cut().replicaSet() + " may lack saved entries: " + cause)));
+        OperatorFork fork = createFork(handovers, own, old);
+        List<String> sourceNames =
+                handovers.stream().map(handover -> handover.source().name()).toList();
+        SiteClient.requireAll(
+                site.callNodes(
+                        site.listReplicas(),
+                        FencedNode.PREPARE_FORK,
+                        new FencedNode.Preparation(ballot.getRevision(), fork, sourceNames)),
+                "a replica has failed");
+        printLoss(handovers, fork, oldSite.hasAllChanges() && (own.wasActive() || old.wasActive()));
+        if (fork.lossless()) {
+            return new Activation(ballot, files);
+        }
+        Instant now = Instant.EPOCH.plusNanos(client.getClock().getWallClockNs());
+        return new Activation(
+                ballot,
+                LostHistory.create(newSite.version().config(), fork.recoveryNumber(), now)
+                        .addTo(files));
+    }
+
+    /** Without the operator's statement, a slow or missing replica must not turn a planned switch into a loss. */
+    private void requireWholeSite(NewSite newSite, OldSite oldSite, String failure) {
+        boolean isAbandonedSwitch = newSite.getSiteFile().wasActive() && !oldSite.wasActive();
+        boolean isKnown = oldSite.hasAllChanges() && (isAbandonedSwitch || oldSite.wasActive());
+        Optional<String> silentReplicas = oldSite.describeSilentReplicas();
+        if (!isKnown || (!isAbandonedSwitch && silentReplicas.isPresent())) {
+            allowLoss(failure + " (" + silentReplicas.orElse("its configuration is unavailable or outdated") + ")");
+        }
+    }
+
+    private boolean tryAbortOtherPromotion(OldSite oldSite) {
+        try {
+            oldSite.abortPromotion();
+            return true;
+        } catch (OperationException e) {
+            if (!request.isOldSiteFenced()) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    /** Throws unless the operator has allowed a loss. */
+    private void allowLoss(String cause) {
+        if (!request.isOldSiteFenced()) {
+            throw new OperationException(cause + FLAG_ADVICE);
+        }
+        progress.accept("warning: " + cause);
+    }
+
+    private OperatorFork createFork(List<SetHandover> handovers, Replicas own, Replicas old) {
+        List<JournalEvidence> journals = Stream.concat(
+                        own.journals().values().stream(), old.journals().values().stream())
+                .toList();
+        boolean lossless =
+                handovers.stream().allMatch(handover -> handover.lossCause().isEmpty());
+        return new OperatorFork(
+                OperatorFork.chooseRecoveryNumber(
+                        Stream.concat(
+                                        journals.stream().map(JournalEvidence::cut),
+                                        handovers.stream().map(SetHandover::cut))
+                                .toList(),
+                        journals.stream()
+                                .mapToInt(JournalEvidence::highestRecoveryNumber)
+                                .reduce(0, Math::max),
+                        client.getClock().getWallClockNs()),
                 lossless || request.keepsOpenOrders(),
                 lossless,
                 request.commandId(),
                 request.operatorName(),
                 request.commandText());
+    }
+
+    private void printLoss(List<SetHandover> handovers, OperatorFork fork, boolean keepsConfiguration) {
         TextTable table = new TextTable("JOURNAL", "END_POSITION", "LOST");
-        List<String> canceledSets = new ArrayList<>();
-        for (SetHandover handover : handovers) {
-            if (site.callNode(handover.source(), FencedNode.APPEND_FORK, fork).cancelsOpenOrders()) {
-                canceledSets.add(handover.cut().replicaSet());
-            }
-            table.addRow(handover.cut().replicaSet(), handover.cut().endPosition(), handover.describeLoss());
-        }
-        site.callNodes(site.listReplicas(), FencedNode.REQUIRE_FORK, fork);
+        handovers.forEach(handover ->
+                table.addRow(handover.cut().replicaSet(), handover.cut().endPosition(), handover.describeLoss()));
         table.print(output);
-        output.println(describeOpenOrders(fork, canceledSets));
+        output.println(fork.keepsOpenOrders() ? "open orders are kept" : "open orders are canceled");
+        if (!keepsConfiguration) {
+            output.println("changes of the configuration that had not reached this site are lost, revocations too");
+        }
         output.flush();
-        client.publishSite(this::raiseGeneration);
     }
 
-    private static String describeOpenOrders(OperatorFork fork, List<String> canceledSets) {
-        if (!fork.keepsOpenOrders()) {
-            return "open orders are canceled";
-        }
-        return canceledSets.isEmpty()
-                ? "open orders are kept"
-                : "open orders are kept, but an interrupted promotion has canceled those of "
-                        + String.join(", ", canceledSets);
-    }
-
-    /** Returns the journal ends of the old site's replicas that have stopped. */
-    private Map<NodeConfig, JournalCut> fenceOldSite(SiteClient site, SiteFile siteFile) {
-        SiteClient oldSite = new SiteClient(
-                client, siteFile.otherNodes(), request.isOldSiteFenced() ? OPTIONAL_NODE_TIMEOUT : request.timeout());
-        Map<NodeConfig, SiteState> states = oldSite.tryCallNodes(oldSite.nodes(), SiteMonitor.QUERY, new Empty())
-                .replies();
-        if (states.values().stream().anyMatch(state -> state.generation() > siteFile.generation())) {
-            throw new IllegalStateException(
-                    "nothing has changed, because the other site has replaced this one, which has yet to become its standby");
-        }
-        requireAllReplicas(
-                oldSite, states.keySet(), "nothing has changed, because the old site may still trade: no answer from ");
-        if (!request.isOldSiteFenced()
-                && siteFile.role() == SiteFile.Role.STANDBY
-                && states.values().stream().allMatch(state -> state.role() == SiteFile.Role.ACTIVE)) {
-            site.waitForNodes(
-                    site.listReplicas(),
-                    MaintenanceOperations.STATE,
-                    NodeState::ready,
-                    site.timeout(),
-                    "nothing has changed, because this site lags, and the market would be down until it has caught up");
-        }
-        Map<NodeConfig, SiteState> fenced = oldSite.tryCallNodes(
-                        List.copyOf(states.keySet()), SiteMonitor.FENCE, new Empty())
-                .replies();
-        List<NodeConfig> fencedReplicas =
-                oldSite.listReplicas().stream().filter(fenced::containsKey).toList();
-        Map<NodeConfig, JournalCut> cuts = oldSite.pollNodes(
-                        fencedReplicas, FencedNode.READ_CUT, cut -> true, oldSite.timeout())
-                .replies();
-        requireAllReplicas(oldSite, cuts.keySet(), "the old site may be stopping, but no confirmation has come from ");
-        if (siteFile.role() == SiteFile.Role.STANDBY && !cuts.isEmpty()) {
-            ConfigOrdinal lastOrdinal = Collections.max(fencedReplicas.stream()
-                    .map(node -> requireNonNull(fenced.get(node)).ordinal())
-                    .toList());
-            // Where only this host reaches the old site, its last changes of the configuration are lost.
-            site.pollNodes(
-                    site.listReplicas(),
-                    SiteMonitor.QUERY,
-                    state -> !lastOrdinal.follows(state.ordinal()),
-                    oldSite.timeout());
-        }
-        // A journal of another day continues none of this site.
-        int dayCounter = client.getVersion().config().day().dayCounter();
-        return fenced.values().stream().allMatch(state -> state.ordinal().dayCounter() == dayCounter) ? cuts : Map.of();
-    }
-
-    /** Without the operator's statement, a slow or missing replica must not turn a planned switch into a loss. */
-    private void requireAllReplicas(SiteClient oldSite, Set<NodeConfig> answeringNodes, String failure) {
-        List<NodeConfig> silentNodes = oldSite.listReplicas().stream()
-                .filter(node -> !answeringNodes.contains(node))
-                .toList();
-        if (!request.isOldSiteFenced() && !silentNodes.isEmpty()) {
-            throw new IllegalStateException(failure + NodeConfig.formatNames(silentNodes)
-                    + "; make sure that members cannot reach it, and repeat the command with --old-site-is-fenced");
-        }
-    }
-
-    private static SiteFile fenceSite(SiteFile site) {
-        requireRole(site, site.role() != SiteFile.Role.ACTIVE);
-        return site.withRole(SiteFile.Role.FENCED);
-    }
-
-    /** If both sites are promoted without contact, the later one wins when they meet. */
-    private SiteFile raiseGeneration(SiteFile site) {
-        requireRole(site, site.role() == SiteFile.Role.FENCED);
-        long nowMs = NANOSECONDS.toMillis(client.getClock().getWallClockNs());
-        return site.withRole(SiteFile.Role.ACTIVE).withGeneration(Math.max(site.generation() + 1, nowMs));
-    }
-
-    private static void requireRole(SiteFile site, boolean isExpected) {
-        if (!isExpected) {
-            throw new IllegalStateException(
-                    "this site has become " + EnumNames.format(site.role()) + " meanwhile; repeat the command");
-        }
-    }
-
-    private static Map<NodeConfig, JournalCut> selectSet(Map<NodeConfig, JournalCut> cuts, String setName) {
-        Map<NodeConfig, JournalCut> selected = new LinkedHashMap<>(cuts);
-        selected.values().removeIf(cut -> !cut.replicaSet().equals(setName));
-        return selected;
+    private static boolean isSameDay(ConfigFiles first, ConfigFiles second) {
+        return first.toOrdinal().dayCounter() == second.toOrdinal().dayCounter();
     }
 }

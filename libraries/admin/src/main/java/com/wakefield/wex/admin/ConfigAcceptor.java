@@ -3,44 +3,45 @@ package com.wakefield.wex.admin;
 import com.wakefield.wex.admin.ConfigOperations.AcceptedFiles;
 import com.wakefield.wex.admin.ConfigOperations.Vote;
 import com.wakefield.wex.config.ConfigFiles;
-import com.wakefield.wex.config.ConfigVersion;
-import com.wakefield.wex.config.cluster.NodeConfig;
-import com.wakefield.wex.config.text.InputException;
-import com.wakefield.wex.config.text.TextFiles;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import org.agrona.IoUtil;
+import com.wakefield.wex.config.SiteFile;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** One replica's votes on changes of the configuration. See {@link ConfigOperations}. */
-final class ConfigAcceptor {
-    private static final Logger LOG = LoggerFactory.getLogger(ConfigAcceptor.class);
-
-    private final Path file;
+public final class ConfigAcceptor {
+    private final ProposalStore proposalStore;
     private ConfigFiles storedFiles;
 
-    /** Newer than {@link #storedFiles}, and saved in {@link #file}. */
+    /** Newer than {@link #storedFiles}, and saved in {@link #proposalStore}. */
     private @Nullable ConfigFiles proposal;
 
     /** A restart forgets it, which can only make an attempt fail. */
     private long reservedRevision;
 
-    ConfigAcceptor(ConfigVersion storedVersion, NodeConfig node) {
-        file = storedVersion.directory().path().resolve("config.accepted-by-" + node.name());
-        storedFiles = storedVersion.files();
-        try {
-            proposal = Files.exists(file) ? JsonRecords.parse(ConfigFiles.class, TextFiles.read(file)) : null;
-        } catch (InputException | OperationException e) {
-            // The cause may quote a password.
-            LOG.warn("ignoring {}, which is damaged", file);
-        }
+    /** Keeps the accepted files across a restart. */
+    public interface ProposalStore {
+        Optional<ConfigFiles> readProposal();
+
+        /** Saves {@code files} durably, or throws an {@link OperationException}. */
+        void writeProposal(ConfigFiles files);
+
+        void deleteProposal();
+    }
+
+    public ConfigAcceptor(ConfigFiles storedFiles, ProposalStore proposalStore) {
+        this.proposalStore = proposalStore;
+        this.storedFiles = storedFiles;
+        proposal = proposalStore.readProposal().orElse(null);
         onFilesStored(storedFiles);
     }
 
-    Vote reserveRevision(long revision) {
+    public void registerOperations(OperationRegistry registry) {
+        registry.register(ConfigOperations.RESERVE, (operator, request) -> reserveRevision(request.revision()));
+        registry.register(ConfigOperations.READ_ACCEPTED, (operator, request) -> getAcceptedFiles());
+        registry.register(ConfigOperations.ACCEPT, (operator, files) -> acceptFiles(files));
+    }
+
+    private Vote reserveRevision(long revision) {
         boolean granted = revision > getHighestRevision();
         if (granted) {
             reservedRevision = revision;
@@ -48,31 +49,30 @@ final class ConfigAcceptor {
         return new Vote(granted, getHighestRevision());
     }
 
-    AcceptedFiles getAcceptedFiles() {
+    private AcceptedFiles getAcceptedFiles() {
         return proposal == null ? new AcceptedFiles(storedFiles, true) : new AcceptedFiles(proposal, false);
     }
 
-    Vote acceptFiles(ConfigFiles files) {
+    private Vote acceptFiles(ConfigFiles files) {
         boolean granted = files.revision() == reservedRevision
                 && files.revision() > storedFiles.revision()
-                && files.toOrdinal().follows(storedFiles.toOrdinal());
+                && files.toOrdinal().follows(storedFiles.toOrdinal())
+                && !SiteFile.isUndoneBy(storedFiles, files);
         if (granted) {
-            try {
-                TextFiles.writeSecret(file, JsonRecords.format(files));
-            } catch (UncheckedIOException e) {
-                throw new OperationException("cannot accept configuration " + files + ": " + e.getMessage(), e);
-            }
+            proposalStore.writeProposal(files);
             proposal = files;
         }
         return new Vote(granted, getHighestRevision());
     }
 
-    void onFilesStored(ConfigFiles files) {
+    public void onFilesStored(ConfigFiles files) {
         storedFiles = files;
         if (proposal != null
-                && (proposal.revision() <= files.revision() || files.toOrdinal().follows(proposal.toOrdinal()))) {
+                && (proposal.revision() <= files.revision()
+                        || SiteFile.isUndoneBy(files, proposal)
+                        || files.toOrdinal().follows(proposal.toOrdinal()))) {
             proposal = null;
-            IoUtil.delete(file.toFile(), true);
+            proposalStore.deleteProposal();
         }
     }
 

@@ -7,6 +7,7 @@ import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.ConfigOrdinal;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
+import com.wakefield.wex.config.SiteFile;
 import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.config.text.InputException;
@@ -70,7 +71,7 @@ public final class ConfigService implements SiteMonitor.ConfigHolder {
         this.leaseEndNs = loop.getClock().getMonotonicNs();
         this.version = storedVersion;
         this.runningNode = node;
-        this.acceptor = new ConfigAcceptor(storedVersion, node);
+        this.acceptor = new ConfigAcceptor(storedVersion.files(), new ProposalFile(storedVersion.directory(), node));
         this.nodeCredentials = createNodeCredentials(version.directory());
         updateLogins();
         registry.register(ConfigOperations.READ, this::readFiles);
@@ -81,7 +82,7 @@ public final class ConfigService implements SiteMonitor.ConfigHolder {
                         Math.max(0, leaseEndNs - loop.getClock().getMonotonicNs())));
         registry.register(NodeCheck.QUERY, (username, files) -> {
             requireCurrentLogins(username);
-            return NodeCheck.checkFiles(files, version.directory(), runningNode);
+            return NodeCheck.checkFiles(files, version, runningNode);
         });
         // Replicas poll the next partition, so that a change which one partition has missed still reaches it.
         int partition = node.kind() == NodeKind.REPLICA
@@ -93,6 +94,13 @@ public final class ConfigService implements SiteMonitor.ConfigHolder {
     /** Returns what the nodes of {@code directory} log in with at each other's admin ports. */
     public static Credentials createNodeCredentials(ClusterDirectory directory) {
         return new Credentials(NODE_USERNAME, directory.readSecret());
+    }
+
+    /** Refuses to confirm {@code files} after a fence, since its promotion may have read the last configuration. */
+    public static void requireInForce(ConfigFiles storedFiles, ConfigFiles files) {
+        if (SiteFile.isUndoneBy(storedFiles, files)) {
+            throw new OperationException("a promotion has overtaken the change; repeat it at the active site");
+        }
     }
 
     @Override
@@ -132,6 +140,7 @@ public final class ConfigService implements SiteMonitor.ConfigHolder {
         if (files.toOrdinal().follows(version.files().toOrdinal())) {
             installFiles(files, "operator " + operator);
         }
+        requireInForce(version.files(), files);
         return requireNonNull(application).thenApply(applied -> new Empty());
     }
 
@@ -151,10 +160,7 @@ public final class ConfigService implements SiteMonitor.ConfigHolder {
         store.listEditedFiles(version.files())
                 .forEach(file -> LOG.warn("{} has unpublished edits; run 'wex admin publish-config'", file));
         application = applier.apply(version);
-        registry.register(
-                ConfigOperations.RESERVE, (operator, request) -> acceptor.reserveRevision(request.revision()));
-        registry.register(ConfigOperations.READ_ACCEPTED, (operator, request) -> acceptor.getAcceptedFiles());
-        registry.register(ConfigOperations.ACCEPT, (operator, files) -> acceptor.acceptFiles(files));
+        acceptor.registerOperations(registry);
         registry.register(ConfigOperations.FIND_EDITS, (operator, files) -> findEdits(files));
         registry.registerAsync(ConfigOperations.STORE, this::storeFiles);
     }
@@ -171,7 +177,7 @@ public final class ConfigService implements SiteMonitor.ConfigHolder {
     public void installFiles(ConfigFiles files, String source) {
         ConfigFiles oldFiles = version.files();
         try {
-            version = store.installFiles(files);
+            version = store.installFiles(SiteFile.preserveFence(oldFiles, files));
         } catch (InputException | UncheckedIOException e) {
             throw new OperationException("cannot store configuration " + files + ": " + e.getMessage(), e);
         }

@@ -2,15 +2,19 @@ package com.wakefield.wex.admin;
 
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigFiles;
+import com.wakefield.wex.config.ConfigVersion;
+import com.wakefield.wex.config.SiteFile;
 import com.wakefield.wex.config.cluster.ClusterFile;
 import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.cluster.Service;
+import com.wakefield.wex.config.cluster.TlsSettings;
 import com.wakefield.wex.config.text.InputException;
 import com.wakefield.wex.transport.Endpoint;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -36,23 +40,37 @@ public record NodeCheck(boolean hasSameIdentity, List<String> listenErrors) {
                                 first.ports().get(service), second.ports().get(service)));
     }
 
-    static NodeCheck checkFiles(ConfigFiles files, ClusterDirectory directory, NodeConfig node) {
+    /** At a site that is not active, it also checks the certificates and ports that {@code node} does not use yet. */
+    static NodeCheck checkFiles(ConfigFiles files, ConfigVersion version, NodeConfig node) {
+        ClusterDirectory directory = version.directory();
         ClusterFile file;
         try {
             file = files.parseClusterFile(directory.path());
         } catch (InputException e) {
             throw new OperationException("invalid configuration: " + e.getMessage(), e);
         }
-        return checkClusterFile(file, directory, node);
+        if (version.getSiteRole() == SiteFile.Role.ACTIVE) {
+            return checkClusterFile(file, directory, node);
+        }
+        List<Integer> openPorts = Stream.of(Service.ADMIN, Service.HTTP)
+                .map(service -> node.getEndpoint(service).port())
+                .toList();
+        return checkClusterFile(file, TlsSettings.NONE, openPorts, node);
     }
 
     /** Checks {@code file} for {@code node}, which has started on {@code directory}. */
     public static NodeCheck checkClusterFile(ClusterFile file, ClusterDirectory directory, NodeConfig node) {
+        return checkClusterFile(
+                file, directory.clusterFile().tls(), node.ports().values(), node);
+    }
+
+    private static NodeCheck checkClusterFile(
+            ClusterFile file, TlsSettings tlsInUse, Collection<Integer> openPorts, NodeConfig node) {
         List<String> listenErrors = new ArrayList<>();
         for (Service service : node.ports().keySet()) {
             try {
                 file.tls().createServerContext(service);
-                file.tls().requireValidChange(directory.clusterFile().tls(), service, node.host());
+                file.tls().requireValidChange(tlsInUse, service, node.host());
                 if (service == Service.HTTP) {
                     file.tls().createClientContext(service);
                 }
@@ -65,7 +83,7 @@ public record NodeCheck(boolean hasSameIdentity, List<String> listenErrors) {
                 .findFirst();
         editedNode.stream()
                 .flatMap(edited -> edited.ports().values().stream())
-                .filter(port -> !node.ports().containsValue(port))
+                .filter(port -> !openPorts.contains(port))
                 .forEach(port -> findBindError(node.host(), port).ifPresent(listenErrors::add));
         return new NodeCheck(editedNode.isPresent(), listenErrors);
     }

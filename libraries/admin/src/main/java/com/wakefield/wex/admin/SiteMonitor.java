@@ -34,8 +34,12 @@ public final class SiteMonitor {
     /** Returns the state of this node's site. */
     public static final Operation<Empty, SiteState> QUERY = new Operation<>("query-site", Empty.class, SiteState.class);
 
-    /** Stores the role {@code fenced}. The node then stops, and the others of its site learn that from it. */
-    public static final Operation<Empty, SiteState> FENCE = new Operation<>("fence-site", Empty.class, SiteState.class);
+    /**
+     * Stores the role {@code fenced}, unless the site has a later generation than the request. The node then stops, and
+     * the others of its site learn that from it.
+     */
+    public static final Operation<Generation, SiteState> FENCE =
+            new Operation<>("fence-site", Generation.class, SiteState.class);
 
     /** Like {@link #FENCE}, unless the site is passive, or has been promoted since that successor was. */
     private static final Operation<Successor, Empty> FENCE_IF_REPLACED =
@@ -55,6 +59,10 @@ public final class SiteMonitor {
     private final CompletableFuture<Boolean> firstPoll = new CompletableFuture<>();
     private final Timer fenceTimer;
     private ConfigOrdinal knownOrdinal = ConfigOrdinal.NONE;
+
+    /** This site's ordinal when it last compared its files with those of {@link #knownOrdinal}. */
+    private ConfigOrdinal comparedOrdinal = ConfigOrdinal.NONE;
+
     private Successor knownSuccessor = new Successor(0);
 
     /** A node's configuration. */
@@ -67,6 +75,9 @@ public final class SiteMonitor {
 
     /** A site of which a member has shown a token. */
     public record Successor(long generation) {}
+
+    /** The generation that a promotion ends. */
+    public record Generation(long generation) {}
 
     /** The reply to {@link #QUERY} and {@link #FENCE}. */
     public record SiteState(long generation, SiteFile.Role role, ConfigOrdinal ordinal) {}
@@ -84,7 +95,9 @@ public final class SiteMonitor {
         this.fenceTimer = loop.createTimer(this::sendFenceRequests);
         registry.register(QUERY, (operator, request) -> getState());
         registry.register(FENCE, (operator, request) -> {
-            storeFence("operator " + operator);
+            if (getState().generation() <= request.generation()) {
+                storeFence("operator " + operator);
+            }
             return getState();
         });
         registry.register(FENCE_IF_REPLACED, (operator, successor) -> {
@@ -166,6 +179,9 @@ public final class SiteMonitor {
     }
 
     private void sendRequests() {
+        if (!configHolder.getVersion().files().toOrdinal().equals(comparedOrdinal)) {
+            knownOrdinal = ConfigOrdinal.NONE;
+        }
         List<NodeConfig> otherNodes =
                 configHolder.getVersion().site().map(SiteFile::otherNodes).orElse(List.of());
         for (NodeConfig replica : otherNodes) {
@@ -199,6 +215,7 @@ public final class SiteMonitor {
             SiteConfigs.deriveNextFiles(configHolder.getVersion(), otherFiles)
                     .ifPresent(files -> configHolder.installFiles(files, "the other site"));
             knownOrdinal = otherFiles.toOrdinal();
+            comparedOrdinal = configHolder.getVersion().files().toOrdinal();
         } catch (InputException | OperationException e) {
             LOG.error("cannot follow the other site's configuration: {}", e.getMessage());
         }

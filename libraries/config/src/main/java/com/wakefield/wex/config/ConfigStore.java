@@ -93,7 +93,10 @@ public final class ConfigStore {
         return loadPublishedVersion();
     }
 
-    /** Validates {@code files} and makes them the published copy, unless that is as new. */
+    /**
+     * Validates {@code files} and makes them the published copy, unless that is as new. They keep a fence that another
+     * process of this host has stored.
+     */
     public void storeFiles(ConfigFiles files) {
         if (!files.toOrdinal().follows(copies.findNewest())) {
             tryUpdateEditableFiles(LOCK_TIMEOUT);
@@ -102,10 +105,14 @@ public final class ConfigStore {
         // The lock only saves the other nodes of this host from writing the same copy.
         try (LockFile lock = tryLock(LOCK_TIMEOUT)) {
             if (files.toOrdinal().follows(copies.findNewest())) {
+                ConfigFiles newFiles = files.textsByName().containsKey(SiteFile.NAME)
+                                && !copies.listOrdinals().isEmpty()
+                        ? SiteFile.preserveFence(copies.readNewest(ConfigFiles::read), files)
+                        : files;
                 copies.addCopy(
-                        files,
-                        copyPath ->
-                                ConfigVersion.read(new ClusterDirectory(path, files.parseClusterFile(path)), copyPath));
+                        newFiles,
+                        copyPath -> ConfigVersion.read(
+                                new ClusterDirectory(path, newFiles.parseClusterFile(path)), copyPath));
             }
             if (lock != null) {
                 tryUpdateUnderLock();

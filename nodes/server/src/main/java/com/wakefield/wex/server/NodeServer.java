@@ -12,15 +12,16 @@ import com.wakefield.wex.config.text.Names;
 import com.wakefield.wex.fix.FixGatewayNode;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.replication.ReplicaOptions;
-import com.wakefield.wex.replication.consensus.StandbyReplica;
 import com.wakefield.wex.replication.metadata.DataIdentity;
 import com.wakefield.wex.replication.metadata.IdentityFile;
 import com.wakefield.wex.replication.segment.LogSizes;
 import com.wakefield.wex.replication.storage.DataDirectory;
 import com.wakefield.wex.server.linux.AsyncTeardown;
 import com.wakefield.wex.server.log.ProcessLog;
+import com.wakefield.wex.server.site.SiteData;
 import com.wakefield.wex.transport.node.RestartRequiredException;
 import com.wakefield.wex.transport.system.FileSystemDisk;
+import com.wakefield.wex.transport.system.SystemClock;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -134,9 +135,8 @@ public final class NodeServer {
             case FIX_GATEWAY -> directory.prepareForReplica(identity, FixGatewayNode::findJournalOrigin);
             default -> directory.prepareForDerivedData(identity);
         }
-        if (version.getSiteRole() == SiteFile.Role.STANDBY) {
-            StandbyReplica.moveVoidData(directory);
-        }
+        version.site()
+                .ifPresent(site -> SiteData.prepareDirectory(directory, site, new SystemClock().getWallClockNs()));
     }
 
     /**

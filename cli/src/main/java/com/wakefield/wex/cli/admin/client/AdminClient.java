@@ -6,12 +6,10 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
-import com.wakefield.wex.config.SiteFile;
 import com.wakefield.wex.config.cluster.ClusterDay;
 import com.wakefield.wex.config.cluster.ClusterFile;
 import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.cluster.Service;
-import com.wakefield.wex.config.text.EnumNames;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.system.SystemPlatform;
@@ -25,7 +23,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Sends an operator's requests to nodes and blocks until they answer. Each request has its own connection. */
-public final class AdminClient implements AutoCloseable {
+public final class AdminClient implements NodeCaller, AutoCloseable {
     private final EventLoop loop = new EventLoop(new SystemPlatform());
     private final ConfigClient configClient;
     private final Duration timeout;
@@ -89,17 +87,18 @@ public final class AdminClient implements AutoCloseable {
         return configClient.getVersion();
     }
 
+    /** Like {@link #getVersion}, but asks the replicas again. */
+    public ConfigVersion refreshVersion() {
+        return configClient.refreshVersion();
+    }
+
     public ConfigStore getStore() {
         return configClient.getStore();
     }
 
     /** Throws if the replicas' configuration is that of a standby or fenced site. */
     public void requireActiveSite() {
-        SiteFile.Role role = getVersion().getSiteRole();
-        if (role != SiteFile.Role.ACTIVE) {
-            throw new IllegalStateException(getDirectory().path() + " is a " + EnumNames.format(role)
-                    + " site; give the command at the active one, or run 'wex cluster promote'");
-        }
+        configClient.requireActiveSite(getVersion().files());
     }
 
     public void requireNoLocalEdits() {
@@ -130,7 +129,7 @@ public final class AdminClient implements AutoCloseable {
         return timeout;
     }
 
-    /** Sends {@code request} to all of {@code nodes} at once, so that unresponsive ones cost one timeout together. */
+    @Override
     public <Q extends Record, R extends Record> NodeReplies<R> callNodes(
             List<NodeConfig> nodes, Operation<Q, R> operation, Q request) {
         return callNodesUntil(nodes, operation, request, replies -> false);

@@ -26,15 +26,15 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /** One attempt to change the configuration: the {@link ConfigOperations} under one reserved revision. */
-final class ConfigBallot {
-    private final AdminClient client;
+public final class ConfigBallot {
+    private final NodeCaller client;
     private final ClusterConfig config;
     private final long revision;
     private final NodeReplies<Vote> reservations;
     private final NodeReplies<AcceptedFiles> reads;
 
     /** Reserves {@code revision} at {@code replicas}, and reads the files of those that grant it. */
-    ConfigBallot(AdminClient client, ClusterConfig config, List<NodeConfig> replicas, long revision) {
+    public ConfigBallot(NodeCaller client, ClusterConfig config, List<NodeConfig> replicas, long revision) {
         this.client = client;
         this.config = config;
         this.revision = revision;
@@ -48,7 +48,7 @@ final class ConfigBallot {
         reads = client.callNodes(getVoters(reservations), ConfigOperations.READ_ACCEPTED, new Empty());
     }
 
-    static Set<Integer> findPartitionsWithQuorum(Collection<NodeConfig> nodes) {
+    public static Set<Integer> findPartitionsWithQuorum(Collection<NodeConfig> nodes) {
         return nodes.stream()
                 .filter(node -> node.kind() == NodeKind.REPLICA)
                 .collect(groupingBy(NodeConfig::partition))
@@ -61,22 +61,26 @@ final class ConfigBallot {
 
     /** Starts a ballot above all that this one has seen. It does not wait again for replicas that did not answer. */
     ConfigBallot startNextBallot(ClusterConfig currentConfig) {
-        long highestRevision = reservations.replies().values().stream()
-                .mapToLong(Vote::highestRevision)
-                .reduce(revision, Math::max);
         return new ConfigBallot(
                 client,
                 currentConfig,
                 List.copyOf(reservations.replies().keySet()),
-                Math.max(highestRevision + 1, System.currentTimeMillis()));
+                Math.max(getHighestRevision() + 1, System.currentTimeMillis()));
     }
 
-    long getRevision() {
+    /** Returns the highest revision that this ballot has seen. */
+    public long getHighestRevision() {
+        return reservations.replies().values().stream()
+                .mapToLong(Vote::highestRevision)
+                .reduce(revision, Math::max);
+    }
+
+    public long getRevision() {
         return revision;
     }
 
     /** Returns the files that a change must derive from, or nothing if this ballot has already lost. */
-    Optional<AcceptedFiles> findLatestFiles() {
+    public Optional<AcceptedFiles> findLatestFiles() {
         Collection<AcceptedFiles> replies = reads.replies().values();
         // Hosts that first started on different files can differ in one revision.
         return replies.stream()
@@ -88,7 +92,7 @@ final class ConfigBallot {
     }
 
     /** Returns the newest files that the voters have stored, or nothing if one that may have newer ones fails. */
-    Optional<ConfigFiles> readStoredFiles() {
+    public Optional<ConfigFiles> readStoredFiles() {
         NodeReplies<ConfigFiles> result =
                 client.callNodes(List.copyOf(reads.replies().keySet()), ConfigOperations.READ, ConfigOrdinal.NONE);
         return result.replies().values().stream()
@@ -97,7 +101,7 @@ final class ConfigBallot {
     }
 
     /** Throws an {@link OperationException} unless this ballot conflicts with every other, whatever is cut off. */
-    void requireAllPartitions() {
+    public void requireAllPartitions() {
         List<Integer> missedPartitions =
                 listMissedPartitions(reservations.replies().keySet());
         if (!missedPartitions.isEmpty()) {
@@ -107,7 +111,7 @@ final class ConfigBallot {
     }
 
     /** Proposes the texts of {@code files}, and sends them to every node unless this ballot has lost. */
-    Optional<Publication> tryPublish(ConfigFiles files) {
+    public Optional<Publication> tryPublish(ConfigFiles files) {
         ConfigFiles proposal = new ConfigFiles(revision, files.textsByName());
         NodeReplies<Vote> votes =
                 client.callNodes(List.copyOf(reads.replies().keySet()), ConfigOperations.ACCEPT, proposal);

@@ -14,12 +14,14 @@ import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.ConfigOrdinal;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
+import com.wakefield.wex.config.SiteFile;
 import com.wakefield.wex.config.accounts.RemovedSessionsFile;
 import com.wakefield.wex.config.cluster.ClusterDay;
 import com.wakefield.wex.config.cluster.ClusterFile;
 import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.config.market.SymbolsFile;
+import com.wakefield.wex.config.text.EnumNames;
 import com.wakefield.wex.config.text.InputException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -83,6 +85,19 @@ final class ConfigClient {
             isCurrent = true;
         }
         return version;
+    }
+
+    ConfigVersion refreshVersion() {
+        isCurrent = false;
+        return getVersion();
+    }
+
+    void requireActiveSite(ConfigFiles files) {
+        SiteFile.Role role = SiteFile.find(files).map(SiteFile::role).orElse(SiteFile.Role.ACTIVE);
+        if (role != SiteFile.Role.ACTIVE) {
+            throw new IllegalStateException(path + " is a " + EnumNames.format(role)
+                    + " site; give the command at the active one, or run 'wex cluster promote'");
+        }
     }
 
     void requireLocalDay() {
@@ -216,6 +231,7 @@ final class ConfigClient {
         if (latest == null) {
             return Optional.empty();
         }
+        requireActiveSite(latest.files());
         ClusterDay latestDay = parseDay(latest.files());
         boolean isAnotherDay = !latestDay.equals(version.config().day());
         if (isAnotherDay && !latestDay.equals(version.config().day().createNextDay(nextDay))) {

@@ -13,6 +13,7 @@ import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
+import com.wakefield.wex.config.SiteFile;
 import com.wakefield.wex.config.accounts.CredentialsFile;
 import com.wakefield.wex.config.cluster.ClusterFile;
 import com.wakefield.wex.config.cluster.ClusterSettings;
@@ -371,6 +372,39 @@ class ConfigDistributionTest {
         }
 
         assertThat(listSymbols(ClusterDirectory.load(root.resolve(GATEWAY)))).contains("EDITED");
+    }
+
+    @Test
+    void shouldNeitherConfirmNorRetryAChangeThatAFenceHasOvertaken() throws IOException {
+        publishChange(
+                        "operator",
+                        draft -> new SiteFile(
+                                        7,
+                                        1,
+                                        SiteFile.Role.ACTIVE,
+                                        original.config().nodes())
+                                .write(draft.path()))
+                .requireComplete();
+        try (AdminClient client = createClient(root.resolve("operator"))) {
+            ConfigFiles fencedFiles = SiteFile.addFence(client.getVersion().files());
+            Runnable fence = () -> client.callNodes(original.config().nodes(), ConfigOperations.STORE, fencedFiles);
+            ConfigFiles lateFiles = new ConfigFiles(
+                    fencedFiles.revision() + 1, client.getVersion().files().textsByName());
+
+            assertThatThrownBy(() -> client.publishConfig(interleave(fence, draft -> addListing(draft, "NEW"))))
+                    .hasMessageContaining("is a fenced site");
+            assertThat(client.callNodes(original.config().nodes(), ConfigOperations.STORE, lateFiles)
+                            .failures()
+                            .values())
+                    .hasSameSizeAs(original.config().nodes())
+                    .allMatch(cause -> cause.contains("a promotion has overtaken"));
+        }
+        hostsByName
+                .keySet()
+                .forEach(name -> assertThat(new ConfigStore(root.resolve(name))
+                                .loadPublishedVersion()
+                                .getSiteRole())
+                        .isEqualTo(SiteFile.Role.FENCED));
     }
 
     /** Returns an editor that first runs {@code concurrentCommand}, once. */

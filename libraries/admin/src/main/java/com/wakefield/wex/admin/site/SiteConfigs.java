@@ -10,9 +10,7 @@ import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.cluster.NodeCounts;
 import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.config.cluster.NodePlanner;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /** Derives one site's configuration from the other's, or from its own. Every node derives the same files. */
@@ -40,7 +38,7 @@ public final class SiteConfigs {
                 .orElseThrow()
                 .withRole(SiteFile.Role.STANDBY)
                 .withOtherNodes(active.nodes());
-        return replaceSite(activeFiles, site, revision)
+        return site.replaceIn(activeFiles, revision)
                 .withClusterFile(active.withNodes(nodes)
                         .withArchiveRoot(standby.clusterFile().archiveRoot()));
     }
@@ -70,12 +68,6 @@ public final class SiteConfigs {
     public static Optional<ConfigFiles> deriveFencedFiles(ConfigVersion own) {
         return own.site()
                 .filter(site -> site.role() != SiteFile.Role.FENCED)
-                .map(site -> replaceSite(own.files(), site.withRole(SiteFile.Role.FENCED), own.getRevision() + 1));
-    }
-
-    private static ConfigFiles replaceSite(ConfigFiles files, SiteFile site, long revision) {
-        Map<String, String> texts = new HashMap<>(files.textsByName());
-        texts.put(SiteFile.NAME, site.formatText());
-        return new ConfigFiles(revision, texts);
+                .map(site -> SiteFile.addFence(own.files()));
     }
 }

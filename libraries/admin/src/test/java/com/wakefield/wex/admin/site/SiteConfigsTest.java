@@ -89,6 +89,26 @@ class SiteConfigsTest {
                 .isEqualTo(Role.STANDBY);
     }
 
+    @Test
+    void shouldKeepAFenceThatAnotherProcessOfTheHostHasStored() {
+        ConfigStore store = new ConfigStore(first.directory().path());
+        ConfigFiles lateChange = store.editFiles(first.files(), 10, draft -> {});
+        install(first, SiteConfigs.deriveFencedFiles(first));
+
+        ConfigVersion stored = store.installFiles(lateChange);
+
+        assertThat(stored.getSiteRole()).isEqualTo(Role.FENCED);
+        assertThat(stored.getRevision()).isGreaterThan(lateChange.revision());
+    }
+
+    @Test
+    void shouldRecordWhichOfTwoFencedSitesWasActive() {
+        assertThat(install(first, SiteConfigs.deriveFencedFiles(first)).site())
+                .contains(new SiteFile(7, 1, Role.FENCED, true, SECOND_NODES));
+        assertThat(install(second, SiteConfigs.deriveFencedFiles(second)).site())
+                .contains(new SiteFile(7, 1, Role.FENCED, false, FIRST_NODES));
+    }
+
     private ConfigVersion promoteSecond(long revision) {
         return edit(second, revision, draft -> new SiteFile(7, 2, Role.ACTIVE, FIRST_NODES).write(draft.path()));
     }

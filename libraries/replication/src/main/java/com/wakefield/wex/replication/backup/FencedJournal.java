@@ -1,28 +1,27 @@
 package com.wakefield.wex.replication.backup;
 
-import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.cluster.NodeConfig;
-import com.wakefield.wex.protocol.Booleans;
-import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.Recoveries;
-import com.wakefield.wex.protocol.codec.BooleanType;
 import com.wakefield.wex.protocol.codec.LogKind;
-import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
-import com.wakefield.wex.replication.log.JournalEnd;
+import com.wakefield.wex.replication.SavedEntry;
+import com.wakefield.wex.replication.consensus.ReplicaState;
 import com.wakefield.wex.replication.log.JournalIndex;
+import com.wakefield.wex.replication.log.JournalSyncer;
 import com.wakefield.wex.replication.log.JournalTail;
 import com.wakefield.wex.replication.metadata.DataIdentity;
+import com.wakefield.wex.replication.metadata.ValueFile;
 import com.wakefield.wex.replication.segment.LogSizes;
 import com.wakefield.wex.replication.segment.RecordBuffer;
 import com.wakefield.wex.replication.segment.SegmentFiles;
 import com.wakefield.wex.replication.storage.DataDirectory;
+import com.wakefield.wex.replication.storage.ExternalSavedEnd;
+import com.wakefield.wex.replication.storage.HaltMarker;
+import com.wakefield.wex.replication.storage.SavedEndRecord;
+import com.wakefield.wex.replication.storage.SnapshotStore;
+import com.wakefield.wex.replication.storage.StartRecord;
 import com.wakefield.wex.transport.disk.Disk;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * The journal of a replica at a fenced site. A promotion reads the old site's last entries from one, and appends them
@@ -47,32 +46,54 @@ public final class FencedJournal {
     }
 
     public JournalCut readCut() {
+        return readCutAt(index.getEndPosition());
+    }
+
+    /** Describes the prefix of this journal that ends at {@code endPosition}. */
+    public JournalCut readCutAt(long endPosition) {
         try (SegmentFiles files = openFiles()) {
-            long endPosition = index.getEndPosition();
             RecordBuffer first = new RecordBuffer(LogRecord.MAX_LENGTH);
-            // The time of a fork would hide the loss that precedes it.
-            Deque<LogRecord> forks = readLastForks(files);
-            long lastEntryNs = JournalTail.findLastEntry(
-                            files,
-                            forks.isEmpty() ? endPosition : forks.getFirst().getPosition())
+            long lastEntryNs = JournalTail.findLastEntry(files, endPosition)
                     .map(LogRecord::getTimestampNs)
                     .orElse(0L);
             long firstEntryNs =
                     first.load(files, 0, endPosition) > 0 ? first.getRecord(0).getTimestampNs() : lastEntryNs;
-            return new JournalCut(identity.owner(), index.getLastEpoch(), endPosition, firstEntryNs, lastEntryNs);
+            return new JournalCut(
+                    identity.owner(), index.getEndAt(endPosition).lastEpoch(), endPosition, firstEntryNs, lastEntryNs);
         }
     }
 
-    /** Returns whether a journal that ends at {@code end} is a prefix of this one. */
-    public boolean contains(JournalEnd end) {
-        return index.contains(end);
+    /** {@code recordDisk} has the start records of this host. */
+    public JournalEvidence readEvidence(Disk recordDisk) {
+        List<SavedEntry> savedEntries = new ArrayList<>(ExternalSavedEnd.readEntries(recordDisk, identity));
+        long savedPosition = SavedEndRecord.readPosition(disk);
+        boolean hasStarted = StartRecord.hasDayBegun(recordDisk, identity);
+        int servedRecoveryNumber =
+                StartRecord.readLastRecovery(recordDisk, identity).number();
+        savedEntries.add(new SavedEntry(Recoveries.moveCounter(0, servedRecoveryNumber), 0, List.of()));
+        SnapshotStore.readHeaders(disk)
+                .map(SnapshotStore.Header::journalIndex)
+                .findFirst()
+                .ifPresent(prefix -> savedEntries.add(SavedEntry.findInJournal(prefix, prefix.getEndPosition())));
+        return new JournalEvidence(
+                identity.day().dayCounter(),
+                readCut(),
+                JournalEvidence.encodeIndex(index),
+                JournalSyncer.readSyncedEnd(disk),
+                !ReplicaState.hasRecoveredIn(disk) || index.getEndPosition() == 0,
+                Math.max(savedPosition, hasStarted ? LogRecord.HEADER_LENGTH : 0),
+                savedEntries,
+                savedEntries.stream()
+                        .mapToInt(SavedEntry::getRecoveryNumber)
+                        .reduce((int) ValueFile.read(disk, DataDirectory.RECOVERY_FILE_NAME, 1)[0], Math::max),
+                HaltMarker.readCause(disk).orElse(""));
     }
 
-    /** Returns one batch of whole entries from {@code position}, or none if no intact entry starts there. */
-    public byte[] readEntries(long position) {
+    /** Returns a batch of whole entries up to {@code limitPosition}; none if no intact one is at {@code position}. */
+    public byte[] readEntries(long position, long limitPosition) {
         try (SegmentFiles files = openFiles()) {
             RecordBuffer records = new RecordBuffer(BATCH_LENGTH);
-            byte[] entries = new byte[records.load(files, position, index.getEndPosition())];
+            byte[] entries = new byte[records.load(files, position, Math.min(limitPosition, index.getEndPosition()))];
             records.getBuffer().getBytes(0, entries);
             return entries;
         }
@@ -94,48 +115,6 @@ public final class FencedJournal {
                 files.sync(startPosition, index.getEndPosition());
             }
         }
-    }
-
-    /** Makes this journal the one from which its set resumes. */
-    public void appendFork(OperatorFork fork, ClusterConfig config, NodeConfig node, long wallClockNs) {
-        fork.appendToJournal(disk, sizes, config, node, wallClockNs);
-        index = DataDirectory.readJournalIndex(disk, sizes);
-    }
-
-    /** Keeps the set from resuming without {@code fork}, should the one replica that has it lose its disk. */
-    public void requireFork(OperatorFork fork) {
-        DataDirectory.requireRecovery(disk, fork.recoveryNumber());
-    }
-
-    /** Returns whether one of the forks at the end of this journal cancels the open orders. */
-    public boolean cancelsOpenOrders() {
-        List<BooleanType> choices = new ArrayList<>();
-        try (SegmentFiles files = openFiles()) {
-            for (LogRecord fork : readLastForks(files)) {
-                fork.forEachInput(new Frame(), (timestampNs, input) -> {
-                    if (input.getType() == RecoveryInputDecoder.TEMPLATE_ID) {
-                        choices.add(input.decode(new RecoveryInputDecoder()).keepsOpenOrders());
-                    }
-                });
-            }
-        }
-        return !choices.stream().allMatch(Booleans::decode);
-    }
-
-    /** Returns the forks that no other entry follows, oldest first. Each interrupted promotion may have left one. */
-    private Deque<LogRecord> readLastForks(SegmentFiles files) {
-        Deque<LogRecord> forks = new ArrayDeque<>();
-        Optional<LogRecord> entry = JournalTail.findLastEntry(files, index.getEndPosition());
-        while (entry.isPresent() && isFork(entry.get())) {
-            forks.addFirst(entry.get());
-            entry = JournalTail.findLastEntry(files, entry.get().getPosition());
-        }
-        return forks;
-    }
-
-    private boolean isFork(LogRecord entry) {
-        long previousEpoch = index.getEndAt(entry.getPosition()).lastEpoch();
-        return Recoveries.getRecoveryNumber(entry.getEpoch()) > Recoveries.getRecoveryNumber(previousEpoch);
     }
 
     private SegmentFiles openFiles() {

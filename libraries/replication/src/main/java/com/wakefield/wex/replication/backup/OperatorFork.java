@@ -59,9 +59,12 @@ public record OperatorFork(
 
     /** Appends this fork to the journal on {@code disk}, which is the data directory of the stopped {@code node}. */
     public void appendToJournal(Disk disk, LogSizes sizes, ClusterConfig config, NodeConfig node, long wallClockNs) {
-        List<DirectBuffer> inputs =
-                node.kind() == NodeKind.FIX_GATEWAY ? listShardInputs() : listPartitionInputs(config);
-        DataDirectory.startOperatorHistory(disk, sizes, recoveryNumber, wallClockNs, concatenateFrames(inputs));
+        DataDirectory.startOperatorHistory(disk, sizes, recoveryNumber, wallClockNs, encodeInputs(config, node));
+    }
+
+    /** Returns the inputs of this fork's entry in the journal of {@code node}. */
+    DirectBuffer encodeInputs(ClusterConfig config, NodeConfig node) {
+        return concatenateFrames(node.kind() == NodeKind.FIX_GATEWAY ? listShardInputs() : listPartitionInputs(config));
     }
 
     /**

@@ -89,6 +89,18 @@ public final class ReplicaState implements AutoCloseable {
         store();
     }
 
+    /**
+     * Returns whether the stopped replica on {@code disk} has recovered since its directory was created, emptied or
+     * copied. Otherwise its journal may lack entries that it has acknowledged.
+     */
+    public static boolean hasRecoveredIn(Disk disk) {
+        long[] stored = ValueFile.read(disk, FILE_NAME, 3 + ReplicaOptions.REPLICA_COUNT);
+        long recoveredDirectoryId = stored[2 + ReplicaOptions.REPLICA_COUNT];
+        return stored[1 + ReplicaOptions.REPLICA_COUNT] == 0
+                && recoveredDirectoryId != 0
+                && recoveredDirectoryId == DirectoryIds.readId(disk);
+    }
+
     long getEpoch() {
         return epoch;
     }

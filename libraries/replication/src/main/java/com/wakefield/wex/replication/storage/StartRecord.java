@@ -78,6 +78,13 @@ public final class StartRecord {
                 .reduce(LastRecovery.NONE, LastRecovery::selectLater);
     }
 
+    /** Returns whether any replica with a record on {@code disk} has seen an entry of {@code identity} saved. */
+    public static boolean hasDayBegun(Disk disk, DataIdentity identity) {
+        return IntStream.range(0, ReplicaOptions.REPLICA_COUNT)
+                .anyMatch(index ->
+                        Content.read(disk, getFileName(identity.owner(), index)).isOfDay(identity.day()));
+    }
+
     /**
      * Records on {@code disk} that the day of {@code identity} has begun, so that empty journals cannot begin it again.
      */

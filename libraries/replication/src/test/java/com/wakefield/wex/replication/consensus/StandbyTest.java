@@ -138,11 +138,11 @@ class StandbyTest {
         set.finishBackgroundWork();
         set.getReplicas().forEach(TestReplica::crash);
         FencedJournal old = openFenced(primary.getDisk());
-        byte[] firstBatch = old.readEntries(openFenced(disk).readCut().endPosition());
+        byte[] firstBatch = old.readEntries(openFenced(disk).readCut().endPosition(), Long.MAX_VALUE);
 
-        while (!openFenced(disk).contains(old.readCut().toJournalEnd())) {
+        while (old.readCut().toJournalEnd().isAfter(openFenced(disk).readCut().toJournalEnd())) {
             FencedJournal journal = openFenced(disk);
-            journal.appendEntries(old.readEntries(journal.readCut().endPosition()));
+            journal.appendEntries(old.readEntries(journal.readCut().endPosition(), Long.MAX_VALUE));
             journal.appendEntries(firstBatch);
             host.losePower();
         }

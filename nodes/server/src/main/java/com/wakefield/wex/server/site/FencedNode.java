@@ -7,60 +7,60 @@ import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.admin.OperationRegistry;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.cluster.NodeConfig;
-import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.replication.backup.FencedJournal;
 import com.wakefield.wex.replication.backup.JournalCut;
+import com.wakefield.wex.replication.backup.JournalEvidence;
 import com.wakefield.wex.replication.backup.OperatorFork;
+import com.wakefield.wex.replication.backup.PreparedFork;
 import com.wakefield.wex.replication.metadata.DataIdentity;
 import com.wakefield.wex.replication.segment.LogSizes;
-import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.disk.Disk;
 import com.wakefield.wex.transport.node.Node.Role;
+import java.io.UncheckedIOException;
 import java.util.Base64;
+import java.util.List;
 
 /**
  * A partition's replica or a FIX gateway at a fenced site. Any answer shows that it has stopped trading or following.
  */
 public final class FencedNode implements ManagedNode {
-    public static final Operation<Empty, JournalCut> READ_CUT =
-            new Operation<>("read-cut", Empty.class, JournalCut.class);
+    public static final Operation<Empty, JournalEvidence> READ_EVIDENCE =
+            new Operation<>("read-journal-evidence", Empty.class, JournalEvidence.class);
 
-    /** Asks whether this journal has all of the one that ends at the request. */
-    public static final Operation<JournalCut, Containment> CONTAINS =
-            new Operation<>("contains-cut", JournalCut.class, Containment.class);
+    /** Describes the prefix of this journal that ends where the request does. */
+    public static final Operation<Range, JournalCut> READ_CUT =
+            new Operation<>("read-cut-at", Range.class, JournalCut.class);
 
-    /** Returns a batch of the entries that follow the request. */
-    public static final Operation<JournalCut, Entries> READ_ENTRIES =
-            new Operation<>("read-fenced-entries", JournalCut.class, Entries.class);
+    /** Returns a batch of the first entries of the request. */
+    public static final Operation<Range, Entries> READ_ENTRIES =
+            new Operation<>("read-fenced-range", Range.class, Entries.class);
 
     /** Appends the entries if they continue this journal, and returns its end. */
     public static final Operation<Entries, JournalCut> APPEND_ENTRIES =
             new Operation<>("append-fenced-entries", Entries.class, JournalCut.class);
 
-    /** Appends the fork, which makes this journal the most advanced of its set. */
-    public static final Operation<OperatorFork, ForkEffect> APPEND_FORK =
-            new Operation<>("append-fork", OperatorFork.class, ForkEffect.class);
+    /** See {@link PreparedFork}. */
+    public static final Operation<Preparation, Empty> PREPARE_FORK =
+            new Operation<>("prepare-fork", Preparation.class, Empty.class);
 
-    /** See {@link FencedJournal#requireFork}. */
-    public static final Operation<OperatorFork, Empty> REQUIRE_FORK =
-            new Operation<>("require-fork", OperatorFork.class, Empty.class);
-
-    private final EventLoop loop;
+    private final Disk disk;
+    private final Disk recordDisk;
     private final ClusterConfig config;
     private final NodeConfig node;
     private final FencedJournal journal;
 
-    /** The reply to {@link #CONTAINS}. */
-    public record Containment(boolean contained) {}
-
-    /** The reply to {@link #APPEND_FORK}. It includes the forks of interrupted promotions. */
-    public record ForkEffect(boolean cancelsOpenOrders) {}
+    /** A part of a journal. */
+    public record Range(long startPosition, long endPosition) {}
 
     /** Whole journal entries. */
     public record Entries(String base64) {}
 
-    FencedNode(EventLoop loop, Disk disk, ClusterConfig config, NodeConfig node, LogSizes sizes) {
-        this.loop = loop;
+    /** The fork of {@code generation}, and the names of the replicas from which their sets resume. */
+    public record Preparation(long generation, OperatorFork fork, List<String> sourceNames) {}
+
+    FencedNode(Disk disk, Disk recordDisk, ClusterConfig config, NodeConfig node, LogSizes sizes) {
+        this.disk = disk;
+        this.recordDisk = recordDisk;
         this.config = config;
         this.node = node;
         this.journal = new FencedJournal(disk, sizes, DataIdentity.forNode(config, node));
@@ -78,28 +78,26 @@ public final class FencedNode implements ManagedNode {
 
     @Override
     public void registerOperations(OperationRegistry registry) {
-        registry.register(READ_CUT, (operator, request) -> journal.readCut());
-        registry.register(CONTAINS, (operator, cut) -> new Containment(journal.contains(cut.toJournalEnd())));
-        registry.register(
-                READ_ENTRIES,
-                (operator, cut) ->
-                        new Entries(Base64.getEncoder().encodeToString(journal.readEntries(cut.endPosition()))));
+        registry.register(READ_EVIDENCE, (operator, request) -> journal.readEvidence(recordDisk));
+        registry.register(READ_CUT, (operator, range) -> journal.readCutAt(range.endPosition()));
+        registry.register(READ_ENTRIES, (operator, range) -> readEntries(range));
         registry.register(APPEND_ENTRIES, (operator, entries) -> {
             journal.appendEntries(Base64.getDecoder().decode(entries.base64()));
             return journal.readCut();
         });
-        registry.register(REQUIRE_FORK, (operator, fork) -> {
-            journal.requireFork(fork);
+        registry.register(PREPARE_FORK, (operator, request) -> {
+            boolean isSource = request.sourceNames().contains(node.name());
+            PreparedFork.writeFork(disk, request.generation(), request.fork(), isSource, config, node);
             return new Empty();
         });
-        registry.register(APPEND_FORK, (operator, fork) -> {
-            if (fork.recoveryNumber()
-                    <= Recoveries.getRecoveryNumber(journal.readCut().lastEpoch())) {
-                throw new OperationException(
-                        "another command has begun recovery " + fork.recoveryNumber() + " or a later one");
-            }
-            journal.appendFork(fork, config, node, loop.getClock().getWallClockNs());
-            return new ForkEffect(journal.cancelsOpenOrders());
-        });
+    }
+
+    private Entries readEntries(Range range) {
+        try {
+            return new Entries(Base64.getEncoder()
+                    .encodeToString(journal.readEntries(range.startPosition(), range.endPosition())));
+        } catch (UncheckedIOException e) {
+            throw new OperationException("cannot read position " + range.startPosition() + ": " + e.getMessage(), e);
+        }
     }
 }

@@ -1,14 +1,17 @@
 package com.wakefield.wex.simulator.site;
 
+import static java.time.format.DateTimeFormatter.BASIC_ISO_DATE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.SiteFile;
 import com.wakefield.wex.config.accounts.AccessProtocol;
 import com.wakefield.wex.config.accounts.Account;
 import com.wakefield.wex.config.accounts.Accounts;
 import com.wakefield.wex.config.cluster.ClusterDay;
+import com.wakefield.wex.config.cluster.ClusterFile;
 import com.wakefield.wex.config.cluster.NodeCounts;
 import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.config.cluster.Service;
@@ -24,13 +27,16 @@ import com.wakefield.wex.simulator.cluster.RunParameters;
 import com.wakefield.wex.simulator.cluster.SimulatedCluster;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.Endpoint;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -47,19 +53,21 @@ final class DisasterScenario {
     private final RunLog log;
     private final RandomGenerator random;
     private final List<SimulatedSite> sites = new ArrayList<>();
-    private final List<LedgerMember> members;
-    private final LedgerChecker checker = new LedgerChecker();
     private final List<Receipt> receipts = new ArrayList<>();
+    private List<LedgerMember> members = List.of();
+    private LedgerChecker checker = new LedgerChecker();
     private boolean isSending = true;
 
     /** A sequenced report as a member got it. */
     record Receipt(LedgerMember.StreamKey stream, long sequence, ReportType type, Reason reason, long timestampNs) {}
 
-    private DisasterScenario(Simulation simulation, RunLog log, boolean hasStandby) {
+    private DisasterScenario(
+            Simulation simulation, RunLog log, boolean hasStandby, UnaryOperator<RunParameters> parameterEditor) {
         this.simulation = simulation;
         this.log = log;
         this.random = simulation.getRandom();
-        RunParameters parameters = RunParameters.draw(random).withSetting("sync_before_ack", "true");
+        RunParameters parameters =
+                parameterEditor.apply(RunParameters.draw(random)).withSetting("sync_before_ack", "true");
         List<Account> accounts = Accounts.generate(parameters.sessionCount(), 0, random).stream()
                 .filter(account -> !account.protocol().isFix())
                 .toList();
@@ -99,10 +107,6 @@ final class DisasterScenario {
                         .setFixedDelayNs(ONE_WAY_DELAY_NS);
             }
         }
-        members = Stream.of(AccessProtocol.NATIVE, AccessProtocol.DROP_COPY)
-                .flatMap(protocol -> template.getAccounts(protocol).stream())
-                .map(account -> new LedgerMember(simulation, template, account, this::listGateways, this::onReport))
-                .toList();
     }
 
     /**
@@ -110,11 +114,19 @@ final class DisasterScenario {
      * must have exactly the reports of the site that is then {@linkplain #getActiveSite active}.
      */
     static void runScript(long seed, boolean hasStandby, Consumer<DisasterScenario> script) {
+        runScript(seed, hasStandby, parameters -> parameters, script);
+    }
+
+    static void runScript(
+            long seed,
+            boolean hasStandby,
+            UnaryOperator<RunParameters> parameterEditor,
+            Consumer<DisasterScenario> script) {
         try (Simulation simulation = new Simulation(seed + SEED_OFFSET)) {
             RunLog log = new RunLog(Boolean.getBoolean("wex.disaster.trace") ? System.out::println : null);
             log.capture(simulation, () -> {
-                DisasterScenario scenario = new DisasterScenario(simulation, log, hasStandby);
-                scenario.members.forEach(LedgerMember::start);
+                DisasterScenario scenario = new DisasterScenario(simulation, log, hasStandby, parameterEditor);
+                scenario.replaceMembers();
                 scenario.sendRequest();
                 scenario.waitForSite(scenario.getActiveSite(), SiteFile.Role.ACTIVE);
                 if (hasStandby) {
@@ -160,9 +172,48 @@ final class DisasterScenario {
                 .toList();
     }
 
+    /** Starts members on the active site's trading day, and forgets those of an earlier one. */
+    void replaceMembers() {
+        members.forEach(LedgerMember::crash);
+        receipts.clear();
+        checker = new LedgerChecker();
+        ClusterConfig config = getActiveSite().getConfig();
+        members = Stream.of(AccessProtocol.NATIVE, AccessProtocol.DROP_COPY)
+                .flatMap(protocol -> config.getAccounts(protocol).stream())
+                .map(account -> new LedgerMember(simulation, config, account, this::listGateways, this::onReport))
+                .toList();
+        members.forEach(LedgerMember::start);
+    }
+
+    /** Makes the active site begin the next trading day, with new members. */
+    void beginNextDay() {
+        members.forEach(LedgerMember::crash);
+        try (SimulatedOperator operator = new SimulatedOperator(getActiveSite(), step -> {})) {
+            assertThat(operator.tryChangeConfig(DisasterScenario::deriveNextDay))
+                    .isTrue();
+        }
+        waitUntil(
+                () -> getActiveSite().getNodes(NodeKind.GATEWAY).stream()
+                        .allMatch(node -> node.isReadyAs(SiteFile.Role.ACTIVE)),
+                () -> "the next day");
+        replaceMembers();
+        waitForAcceptances();
+    }
+
+    static ConfigFiles deriveNextDay(ConfigFiles files) {
+        ClusterFile file = files.parseClusterFile(Path.of(""));
+        LocalDate date = ClusterDay.parseDate(file.day().tradingDay()).plusDays(1);
+        return files.withClusterFile(
+                file.withDay(file.day().createNextDay(Integer.parseInt(date.format(BASIC_ISO_DATE)))));
+    }
+
     /** Records that the other site has become the exchange, and resumes its market. */
     void resumeAtOtherSite() {
         sites.add(sites.remove(0));
+        resumeMarket();
+    }
+
+    void resumeMarket() {
         waitForSite(getActiveSite(), SiteFile.Role.ACTIVE);
         try (SimulatedOperator operator = new SimulatedOperator(getActiveSite(), step -> {})) {
             operator.resumeMarket();

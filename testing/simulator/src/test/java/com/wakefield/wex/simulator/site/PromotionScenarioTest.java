@@ -16,28 +16,20 @@ import com.wakefield.wex.simulator.cluster.Choices;
 import com.wakefield.wex.simulator.cluster.RunLog;
 import com.wakefield.wex.simulator.site.DisasterScenario.Receipt;
 import com.wakefield.wex.testsupport.Simulation;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntConsumer;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the production {@link Promotion}. Each round promotes the other site, so every second one switches back. */
-class PromotionScenarioTest {
+class PromotionScenarioTest extends PromotionTestBase {
     private static final int MIN_STEP_COUNT = 12;
-    private static final Pattern LOSS = Pattern.compile("partition-(\\d+) +\\d+ +anything after (\\S+)");
 
-    private final StringWriter output = new StringWriter();
-    private DisasterScenario scenario;
     private boolean hasCrashed;
 
     /** What crashes in a step of the promotion. Machines lose power. */
@@ -195,7 +187,7 @@ class PromotionScenarioTest {
     }
 
     @Test
-    void shouldSayThatAnInterruptedPromotionHasCanceledTheOrdersThatItsRepetitionKeeps() {
+    void shouldKeepTheOpenOrdersThatAnInterruptedPromotionWouldHaveCanceled() {
         runScript(60, () -> {
             scenario.getActiveSite().losePower();
             IntConsumer interrupter = step -> {
@@ -207,8 +199,12 @@ class PromotionScenarioTest {
 
             runPromotion(true, true, step -> {});
 
-            assertThat(output.toString()).contains("an interrupted promotion has canceled those of partition-0");
             scenario.resumeAtOtherSite();
+            scenario.waitForAcceptances();
+            assertThat(output.toString()).contains("open orders are kept");
+            assertThat(scenario.getReceipts())
+                    .noneMatch(receipt ->
+                            receipt.reason() == Reason.PARTITION_RECOVERED && receipt.type() == ReportType.CANCELED);
         });
     }
 
@@ -235,13 +231,6 @@ class PromotionScenarioTest {
             assertThat(Duration.ofNanos(simulation.getNowNs() - Collections.max(stepTimesNs)))
                     .isLessThan(SimulatedOperator.TIMEOUT);
             scenario.resumeAtOtherSite();
-        });
-    }
-
-    private void runScript(long seed, Runnable script) {
-        DisasterScenario.runScript(seed, true, started -> {
-            scenario = started;
-            script.run();
         });
     }
 
@@ -285,34 +274,6 @@ class PromotionScenarioTest {
         scenario.getSimulation().runFor(Duration.ofMillis(10));
     }
 
-    private void runPromotion(boolean isOldSiteFenced) {
-        runPromotion(isOldSiteFenced, false, step -> {});
-    }
-
-    private void runPromotion(boolean isOldSiteFenced, boolean keepsOpenOrders, IntConsumer faultInjector) {
-        Promotion.Request request = new Promotion.Request(
-                isOldSiteFenced,
-                keepsOpenOrders,
-                SimulatedOperator.TIMEOUT,
-                scenario.getSimulation().getRandom().nextLong(),
-                "operator",
-                "promote");
-        IntConsumer stepListener = step -> {
-            if (!isOldSiteFenced) {
-                assertOneActiveSite();
-            }
-            faultInjector.accept(step);
-        };
-        try (SimulatedOperator operator = new SimulatedOperator(scenario.getOtherSite(), stepListener)) {
-            new Promotion(
-                            operator,
-                            request,
-                            new PrintWriter(output),
-                            message -> RunLog.trace(SimulatedOperator.HOST, message))
-                    .promoteSite();
-        }
-    }
-
     /** The crash comes before, while or after the nodes handle the step's requests. */
     private void scheduleCrash(Victim victim) {
         Simulation simulation = scenario.getSimulation();
@@ -330,24 +291,6 @@ class PromotionScenarioTest {
                             .getHost()
                             .losePower();
             }
-        });
-    }
-
-    private void assertOneActiveSite() {
-        assertThat(List.of(scenario.getActiveSite(), scenario.getOtherSite()))
-                .filteredOn(site ->
-                        site.getNodes(NodeKind.REPLICA).stream().anyMatch(replica -> replica.runsAs(Role.ACTIVE)))
-                .hasSizeLessThan(2);
-    }
-
-    /** A repeated command must not print a later time than the first. */
-    private void assertLossIsPrinted(List<Receipt> voidReceipts) {
-        assertThat(output.toString()).containsPattern(LOSS).contains("open orders are canceled");
-        LOSS.matcher(output.toString()).results().forEach(loss -> {
-            long lastKeptNs = Instant.EPOCH.until(Instant.parse(loss.group(2)), ChronoUnit.NANOS);
-            assertThat(voidReceipts)
-                    .filteredOn(receipt -> receipt.stream().partition() == Integer.parseInt(loss.group(1)))
-                    .allMatch(receipt -> receipt.timestampNs() >= lastKeptNs);
         });
     }
 }

@@ -4,11 +4,13 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.wakefield.wex.admin.AdminConnection;
 import com.wakefield.wex.admin.ConfigOperations;
-import com.wakefield.wex.admin.Empty;
 import com.wakefield.wex.admin.Operation;
 import com.wakefield.wex.admin.OperationException;
+import com.wakefield.wex.cli.admin.client.ConfigBallot;
+import com.wakefield.wex.cli.admin.client.NodeCaller;
 import com.wakefield.wex.cli.admin.client.NodeReplies;
 import com.wakefield.wex.cli.site.OperatorClient;
+import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.ConfigOrdinal;
 import com.wakefield.wex.config.ConfigVersion;
@@ -26,20 +28,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
-/**
- * One run of an operator's command at a site. It blocks by running the simulation. It publishes a change without the
- * reservation of {@code ConfigClient}, which matters only for concurrent commands.
- */
-final class SimulatedOperator implements OperatorClient, Clock, AutoCloseable {
+/** One run of an operator's command at a site. It blocks by running the simulation. */
+final class SimulatedOperator implements OperatorClient, NodeCaller, Clock, AutoCloseable {
     static final String HOST = "operator";
     static final Duration TIMEOUT = Duration.ofSeconds(10);
 
@@ -47,7 +44,6 @@ final class SimulatedOperator implements OperatorClient, Clock, AutoCloseable {
     private final SimulatedSite site;
     private final SimulatedProcess process;
     private final IntConsumer stepListener;
-    private @Nullable ConfigVersion version;
     private String lastOperationName = "";
     private int stepCount;
 
@@ -80,17 +76,14 @@ final class SimulatedOperator implements OperatorClient, Clock, AutoCloseable {
     }
 
     @Override
-    public ConfigVersion getVersion() {
-        if (version == null) {
-            version = site.parseVersion(readNewestFiles());
-        }
-        return version;
+    public ConfigVersion readVersion() {
+        return site.parseVersion(readNewestFiles());
     }
 
     @Override
     public <Q extends Record, R extends Record> NodeReplies<R> callNodes(
             List<NodeConfig> nodes, Operation<Q, R> operation, Q request, Duration timeout) {
-        if (!(request instanceof Empty && operation.name().equals(lastOperationName))) {
+        if (!operation.name().equals(lastOperationName)) {
             lastOperationName = operation.name();
             RunLog.trace(HOST, "step " + ++stepCount + ": " + operation.name());
             stepListener.accept(stepCount);
@@ -116,16 +109,26 @@ final class SimulatedOperator implements OperatorClient, Clock, AutoCloseable {
     }
 
     @Override
-    public void publishSite(UnaryOperator<SiteFile> editor) {
-        ConfigFiles oldFiles = readNewestFiles();
-        Map<String, String> texts = new HashMap<>(oldFiles.textsByName());
-        texts.put(
-                SiteFile.NAME,
-                editor.apply(SiteFile.find(oldFiles).orElseThrow()).formatText());
-        ConfigFiles files =
-                new ConfigFiles(Math.max(oldFiles.revision() + 1, NANOSECONDS.toMillis(getWallClockNs())), texts);
-        requireQuorums(callNodes(site.getConfig().nodes(), ConfigOperations.STORE, files, TIMEOUT));
-        version = site.parseVersion(files);
+    public <Q extends Record, R extends Record> NodeReplies<R> callNodes(
+            List<NodeConfig> nodes, Operation<Q, R> operation, Q request) {
+        return callNodes(nodes, operation, request, TIMEOUT);
+    }
+
+    /** Makes one attempt of a command that changes an active site's files. Returns whether the change is complete. */
+    boolean tryChangeConfig(UnaryOperator<ConfigFiles> editor) {
+        ClusterConfig config = site.getConfig();
+        long revision = Math.max(site.getVersion().getRevision() + 1, NANOSECONDS.toMillis(getWallClockNs()));
+        try {
+            ConfigBallot ballot = new ConfigBallot(this, config, config.getNodes(NodeKind.REPLICA), revision);
+            return ballot.findLatestFiles()
+                    .map(ConfigOperations.AcceptedFiles::files)
+                    .filter(files -> site.parseVersion(files).getSiteRole() == SiteFile.Role.ACTIVE)
+                    .flatMap(files -> ballot.tryPublish(editor.apply(files)))
+                    .filter(publication -> publication.missedPartitions().isEmpty())
+                    .isPresent();
+        } catch (OperationException e) {
+            return false;
+        }
     }
 
     /** Does what {@code wex admin resume --market} does, or throws if a partition has no primary. */

@@ -1,10 +1,13 @@
 package com.wakefield.wex.simulator.site;
 
+import static java.util.Comparator.comparing;
+
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.SiteFile;
+import com.wakefield.wex.config.cluster.ClusterDay;
 import com.wakefield.wex.config.cluster.ClusterFile;
 import com.wakefield.wex.config.cluster.ClusterSettings;
 import com.wakefield.wex.config.cluster.NodeConfig;
@@ -68,14 +71,15 @@ final class SimulatedSite {
 
     ConfigVersion parseVersion(ConfigFiles files) {
         ClusterDirectory directory = new ClusterDirectory(Path.of(name), files.parseClusterFile(Path.of(name)));
+        ClusterDay day = directory.clusterFile().day();
         ClusterConfig config = new ClusterConfig(
-                        template.tradingDay(),
+                        day.tradingDay(),
                         template.settings(),
                         directory.getNodes(),
                         template.listings(),
                         template.accounts(),
                         template.clusterSecret())
-                .withDay(template.day());
+                .withDay(day);
         return new ConfigVersion(files, directory, config, List.of(), List.of(), SiteFile.find(files));
     }
 
@@ -88,7 +92,15 @@ final class SimulatedSite {
     }
 
     ClusterConfig getConfig() {
-        return nodes.get(0).getVersion().config();
+        return getVersion().config();
+    }
+
+    /** Returns the newest configuration that a replica has stored. */
+    ConfigVersion getVersion() {
+        return getNodes(NodeKind.REPLICA).stream()
+                .map(SiteNode::getVersion)
+                .max(comparing(version -> version.files().toOrdinal()))
+                .orElseThrow();
     }
 
     List<SiteNode> getNodes() {

@@ -1,12 +1,16 @@
 package com.wakefield.wex.simulator.site;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.admin.AdminServer;
+import com.wakefield.wex.admin.ConfigAcceptor;
 import com.wakefield.wex.admin.ConfigOperations;
 import com.wakefield.wex.admin.ConfigPoller;
+import com.wakefield.wex.admin.ConfigService;
 import com.wakefield.wex.admin.Empty;
 import com.wakefield.wex.admin.ManagedNode;
+import com.wakefield.wex.admin.NodeCheck;
 import com.wakefield.wex.admin.OperationRegistry;
 import com.wakefield.wex.admin.Replies;
 import com.wakefield.wex.admin.SiteMonitor;
@@ -15,6 +19,7 @@ import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.ConfigOrdinal;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.SiteFile;
+import com.wakefield.wex.config.cluster.ClusterDay;
 import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.config.cluster.Service;
@@ -23,7 +28,6 @@ import com.wakefield.wex.marketdata.PublisherNode;
 import com.wakefield.wex.marketdata.RelayNode;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.replication.StartConditions;
-import com.wakefield.wex.replication.consensus.StandbyReplica;
 import com.wakefield.wex.replication.metadata.DataDeletedException;
 import com.wakefield.wex.replication.metadata.DataIdentity;
 import com.wakefield.wex.replication.segment.LogSizes;
@@ -31,6 +35,7 @@ import com.wakefield.wex.replication.storage.DataDirectory;
 import com.wakefield.wex.server.MaintenanceOperations;
 import com.wakefield.wex.server.MaintenanceOperations.NodeState;
 import com.wakefield.wex.server.site.PassiveNodes;
+import com.wakefield.wex.server.site.SiteData;
 import com.wakefield.wex.simulator.cluster.RunLog;
 import com.wakefield.wex.simulator.cluster.SupervisedProcess;
 import com.wakefield.wex.testsupport.SimulatedDisk;
@@ -45,15 +50,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node of a {@link SimulatedSite}, run as {@code NodeServer} does. The supervised process stands for the admin
- * thread. A child process runs the node, and is replaced when the site's role changes.
+ * thread. A child process runs the node, and is replaced when the site's role or day changes.
  */
 final class SiteNode extends SupervisedProcess implements SiteMonitor.ConfigHolder {
+    private static final long DRAIN_TIMEOUT_NS = SECONDS.toNanos(5);
+
     private final SimulatedSite site;
     private final NodeConfig config;
+    private final MemoryProposalStore proposalStore = new MemoryProposalStore();
 
     /** Stands for the published copy on the host's disk. */
     private ConfigVersion version;
 
+    private ConfigAcceptor acceptor;
+    private List<String> listenErrors = List.of();
+    private long startDelayNs;
     private @Nullable Child child;
 
     SiteNode(SimulatedSite site, NodeConfig config, ConfigFiles files) {
@@ -61,6 +72,7 @@ final class SiteNode extends SupervisedProcess implements SiteMonitor.ConfigHold
         this.site = site;
         this.config = config;
         this.version = site.parseVersion(files);
+        this.acceptor = new ConfigAcceptor(files, proposalStore);
     }
 
     NodeConfig getConfig() {
@@ -75,15 +87,22 @@ final class SiteNode extends SupervisedProcess implements SiteMonitor.ConfigHold
         return getHost().getDisk("records");
     }
 
+    /** Delays each start in a new role, as a long scan of the journal does. */
+    void setStartDelayNs(long delayNs) {
+        startDelayNs = delayNs;
+    }
+
+    void setListenErrors(List<String> errors) {
+        listenErrors = errors;
+    }
+
     /** Returns whether the node runs in {@code role}. It may have stored another one already. */
     boolean runsAs(SiteFile.Role role) {
         return child != null && child.node != null && child.role == role;
     }
 
     boolean isReadyAs(SiteFile.Role role) {
-        return runsAs(role)
-                && version.getSiteRole() == role
-                && requireNonNull(child.node).isReady();
+        return runsAs(role) && child.isCurrent() && requireNonNull(child.node).isReady();
     }
 
     @Override
@@ -94,7 +113,8 @@ final class SiteNode extends SupervisedProcess implements SiteMonitor.ConfigHold
     @Override
     public void installFiles(ConfigFiles files, String source) {
         if (files.toOrdinal().follows(version.files().toOrdinal())) {
-            version = site.parseVersion(files);
+            version = site.parseVersion(SiteFile.preserveFence(version.files(), files));
+            acceptor.onFilesStored(version.files());
             RunLog.trace(getName(), version.getSiteRole() + " from " + source);
             Optional.ofNullable(child).ifPresent(Child::applyVersion);
         }
@@ -111,8 +131,12 @@ final class SiteNode extends SupervisedProcess implements SiteMonitor.ConfigHold
                 ConfigOperations.POLL, (operator, known) -> new ConfigOperations.LeasedFiles(readFiles(known), 0));
         registry.register(ConfigOperations.STORE, (operator, files) -> {
             installFiles(files, operator);
+            ConfigService.requireInForce(version.files(), files);
             return new Empty();
         });
+        registry.register(NodeCheck.QUERY, (operator, files) -> new NodeCheck(true, listenErrors));
+        acceptor = new ConfigAcceptor(version.files(), proposalStore);
+        acceptor.registerOperations(registry);
         SiteMonitor monitor = new SiteMonitor(loop, registry, this, config, SimulatedSite.CREDENTIALS);
         Replies.runWhenDone(monitor.getFirstPoll(), loop::execute, () -> child = new Child(server, monitor));
         new ConfigPoller(loop, SimulatedSite.CREDENTIALS, config.partition() + 1, new PollListener(monitor));
@@ -129,6 +153,26 @@ final class SiteNode extends SupervisedProcess implements SiteMonitor.ConfigHold
         return version.files().toOrdinal().follows(known)
                 ? version.files()
                 : new ConfigFiles(version.getRevision(), Map.of());
+    }
+
+    /** Stands for a file on the host's disk. */
+    private static final class MemoryProposalStore implements ConfigAcceptor.ProposalStore {
+        private Optional<ConfigFiles> proposal = Optional.empty();
+
+        @Override
+        public Optional<ConfigFiles> readProposal() {
+            return proposal;
+        }
+
+        @Override
+        public void writeProposal(ConfigFiles files) {
+            proposal = Optional.of(files);
+        }
+
+        @Override
+        public void deleteProposal() {
+            proposal = Optional.empty();
+        }
     }
 
     private final class PollListener implements ConfigPoller.Listener {
@@ -165,12 +209,18 @@ final class SiteNode extends SupervisedProcess implements SiteMonitor.ConfigHold
     private final class Child {
         private final SimulatedProcess process = getHost().startProcess();
         private final SiteFile.Role role = version.getSiteRole();
+        private final ClusterDay day = version.config().day();
         private final Executor executor = process::execute;
         private @Nullable ManagedNode node;
         private boolean hasEnded;
 
         Child(AdminServer server, SiteMonitor monitor) {
-            process.execute(() -> startNode(server.createRegistry(executor), monitor));
+            Runnable start = () -> process.execute(() -> startNode(server.createRegistry(executor), monitor));
+            if (startDelayNs == 0) {
+                start.run();
+            } else {
+                site.getSimulation().schedule(startDelayNs, start);
+            }
             process.setFailureHandler(failure -> {
                 if (!(failure instanceof DataDeletedException || failure instanceof RebuildRequiredException)) {
                     throw new AssertionError(getName() + " failed: " + failure, failure);
@@ -191,17 +241,22 @@ final class SiteNode extends SupervisedProcess implements SiteMonitor.ConfigHold
             });
         }
 
+        boolean isCurrent() {
+            return version.getSiteRole() == role && version.config().day().equals(day);
+        }
+
         void applyVersion() {
             process.execute(() -> {
-                if (!hasEnded && version.getSiteRole() != role) {
+                if (node != null && !hasEnded && !isCurrent()) {
                     hasEnded = true;
-                    requireNonNull(node).onDayEnd();
+                    node.onDayEnd();
+                    site.getSimulation().schedule(DRAIN_TIMEOUT_NS, process::crash);
                 }
             });
         }
 
         private void startNode(OperationRegistry registry, SiteMonitor monitor) {
-            if (version.getSiteRole() != role) {
+            if (!isCurrent()) {
                 process.crash();
                 return;
             }
@@ -225,9 +280,9 @@ final class SiteNode extends SupervisedProcess implements SiteMonitor.ConfigHold
             } else {
                 directory.prepareForDerivedData(DataIdentity.forNode(cluster, config));
             }
-            if (role == SiteFile.Role.STANDBY) {
-                StandbyReplica.moveVoidData(directory);
-            }
+            version.site()
+                    .ifPresent(siteFile -> SiteData.prepareDirectory(
+                            directory, siteFile, loop.getClock().getWallClockNs()));
             loop.setNodeIdentity(cluster.getNodeIdentity(config));
             if (role != SiteFile.Role.ACTIVE) {
                 return PassiveNodes.createNode(

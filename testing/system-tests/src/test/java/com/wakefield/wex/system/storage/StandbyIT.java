@@ -1,7 +1,6 @@
 package com.wakefield.wex.system.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +13,7 @@ import com.wakefield.wex.config.cluster.ClusterDay;
 import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.config.text.TextFiles;
+import com.wakefield.wex.launcher.Launcher;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.system.QuickFixMember;
 import com.wakefield.wex.system.WexProcess;
@@ -23,9 +23,9 @@ import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -171,7 +171,7 @@ class StandbyIT extends DisasterTestBase {
     }
 
     @Test
-    void shouldLoseNothingInAnInterruptedPlannedSwitchUnderLoadOrInTheSwitchBack() throws ConfigError {
+    void shouldLoseNothingInAnInterruptedPlannedSwitchUnderLoadOrInTheSwitchBack() throws IOException, ConfigError {
         createCluster(CLUSTER + " --standby-dir S --standby-base-port " + reservePorts());
         try (RecordingMember member = startMember("D", "S")) {
             member.setTrading(true);
@@ -181,7 +181,9 @@ class StandbyIT extends DisasterTestBase {
                     WexProcess.waitUntil("the Logon", fixMember::isLoggedOn);
                     clOrdId = fixMember.sendOrderUntilNotBusy("at-" + sites.get(0), Side.BUY, 100);
                     member.waitForFills();
-                    sites.forEach(site -> killPromotionOnceFenced(sites.get(1), site));
+                    for (String site : sites) {
+                        killPromotionOnceFenced(sites.get(1), site);
+                    }
                     assertThat(runWex(PROMOTE + sites.get(1)))
                             .containsPattern("fix-shard-0 +\\d+ +nothing")
                             .doesNotContain("anything")
@@ -224,7 +226,9 @@ class StandbyIT extends DisasterTestBase {
         enterFirstOrder("order enter --dir D --session 1 buy 100 NEWCO 5.00");
 
         // The old site still runs, and this flag only spares the checks.
-        assertThat(runWex(PROMOTE + "S --old-site-is-fenced")).contains("partition-1");
+        assertThat(runWex(PROMOTE + "S --old-site-is-fenced"))
+                .containsPattern("partition-1 +\\d+ +nothing")
+                .contains("open orders are kept");
         runWex("admin resume --market --dir S");
 
         assertThat(runWex("order enter --dir S --session 2 sell 100 NEWCO 5.00"))
@@ -248,16 +252,30 @@ class StandbyIT extends DisasterTestBase {
                         + SUBSCRIBER_COUNT);
     }
 
-    /** Kills the command that promotes {@code directory} once {@code fencedDirectory} has stored its fence. */
-    private void killPromotionOnceFenced(String directory, String fencedDirectory) {
-        WexProcess promotion = startWex(PROMOTE + directory);
-        Path siteFile = workingDirectory.resolve(fencedDirectory).resolve(SiteFile.NAME);
-        while (!TextFiles.read(siteFile).contains("fenced")) {
-            assertThat(promotion.getHandle().isAlive()).as(promotion::toString).isTrue();
-            LockSupport.parkNanos(MILLISECONDS.toNanos(1));
+    /**
+     * Kills the command that promotes {@code directory} once {@code fencedDirectory} has stored its fence. Its standard
+     * output is a full pipe, so it cannot get past the table that precedes its last step.
+     */
+    private void killPromotionOnceFenced(String directory, String fencedDirectory) throws IOException {
+        Path errorFile = Files.createTempFile(workingDirectory, "wex", ".err");
+        ProcessBuilder builder = Launcher.createProcessBuilder((PROMOTE + directory).split(" "))
+                .directory(workingDirectory.toFile())
+                .redirectError(errorFile.toFile());
+        List<String> command = new ArrayList<>(
+                List.of("bash", "-c", "dd if=/dev/zero of=/dev/stdout bs=1 oflag=nonblock; exec \"$@\"", "bash"));
+        command.addAll(builder.command());
+        builder.environment().put("WEX_JAVA_OPTS", WexProcess.JAVA_OPTIONS);
+        Process promotion = builder.command(command).start();
+        try {
+            Path siteFile = workingDirectory.resolve(fencedDirectory).resolve(SiteFile.NAME);
+            WexProcess.waitUntil(
+                    "the fence of " + fencedDirectory,
+                    () -> !promotion.isAlive() || TextFiles.read(siteFile).contains("fenced"));
+            assertThat(promotion.isAlive()).as(() -> TextFiles.read(errorFile)).isTrue();
+        } finally {
+            promotion.toHandle().destroyForcibly();
+            promotion.onExit().join();
         }
-        promotion.getHandle().destroyForcibly();
-        promotion.waitForExit();
     }
 
     /** Waits until every node in {@code directory} is ready in {@code role}. */

@@ -1,0 +1,262 @@
+package com.wakefield.wex.simulator.site;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.wakefield.wex.config.SiteFile;
+import com.wakefield.wex.config.SiteFile.Role;
+import com.wakefield.wex.config.cluster.NodeCounts;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.market.LostHistory;
+import com.wakefield.wex.protocol.codec.LogKind;
+import com.wakefield.wex.replication.log.JournalIndex;
+import com.wakefield.wex.replication.segment.LogSizes;
+import com.wakefield.wex.replication.segment.SegmentDirectory;
+import com.wakefield.wex.replication.storage.DataDirectory;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A promotion loses only what no replica can supply, says so, and needs the operator's flag for that. */
+class PromotionLossTest extends PromotionTestBase {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldLoseNothingWhenFinishingAForcedPromotionAfterTheOldSiteHasReturned(boolean beginsNextDay) {
+        runOnSmallSites(70, () -> {
+            SimulatedSite oldSite = scenario.getActiveSite();
+            oldSite.losePower();
+            interruptPromotion(true, () -> output.toString().contains("open orders are canceled"));
+            scenario.waitForSite(oldSite, Role.ACTIVE);
+            if (beginsNextDay) {
+                scenario.beginNextDay();
+            }
+            scenario.waitForAcceptances();
+
+            runPromotion(false);
+
+            assertThat(scenario.getOtherSite().getConfig().day())
+                    .isEqualTo(oldSite.getConfig().day());
+            scenario.resumeAtOtherSite();
+            assertNoLoss();
+        });
+    }
+
+    @Test
+    void shouldLoseNothingWhenSwitchingBackAfterAnInterruptedForcedPromotion() {
+        runOnSmallSites(71, () -> {
+            SimulatedSite oldSite = scenario.getActiveSite();
+            cutSites();
+            scenario.waitForAcceptances();
+            interruptPromotion(true, () -> oldSite.getVersion().getSiteRole() == Role.FENCED);
+            oldSite.losePower();
+            interruptPromotion(true, () -> output.toString().contains("open orders are canceled"));
+            scenario.waitForSite(oldSite, Role.FENCED);
+
+            runPromotion(oldSite, false, false, step -> {});
+
+            scenario.resumeMarket();
+            assertNoLoss();
+        });
+    }
+
+    @Test
+    void shouldLoseNothingBecauseOfARelayThatHasMissedTheNextDay() {
+        runOnSmallSites(72, () -> {
+            SimulatedSite oldSite = scenario.getActiveSite();
+            SiteNode relay = oldSite.getNodes(NodeKind.RELAY).get(0);
+            relay.crash();
+            scenario.beginNextDay();
+            oldSite.setBlocked(relay.getName(), true);
+            relay.start();
+
+            runPromotion(false);
+
+            assertThat(relay.getVersion().config().day())
+                    .isNotEqualTo(oldSite.getConfig().day());
+            scenario.resumeAtOtherSite();
+            assertNoLoss();
+        });
+    }
+
+    @Test
+    void shouldSwitchBackAlthoughTheSiteFileLacksNodes() {
+        runOnSmallSites(69, 2, () -> {
+            SimulatedSite oldSite = scenario.getActiveSite();
+            try (SimulatedOperator operator = new SimulatedOperator(oldSite, step -> {})) {
+                assertThat(operator.tryChangeConfig(files -> {
+                            SiteFile site = SiteFile.find(files).orElseThrow();
+                            return site.withOtherNodes(site.otherNodes().stream()
+                                            .filter(node -> node.partition() != 1)
+                                            .toList())
+                                    .replaceIn(files, files.revision());
+                        }))
+                        .isTrue();
+            }
+            interruptPromotion(false, () -> oldSite.getVersion().getSiteRole() == Role.FENCED);
+
+            runPromotion(oldSite, false, false, step -> {});
+
+            scenario.resumeMarket();
+            assertNoLoss();
+        });
+    }
+
+    @Test
+    void shouldPrintTheLossAfterTwoOldReplicasHaveLostTheirDisks() {
+        runOnSmallSites(73, () -> {
+            SimulatedSite oldSite = scenario.getActiveSite();
+            List<SiteNode> replicas = oldSite.getNodes(NodeKind.REPLICA);
+            cutSites();
+            replicas.get(2).crash();
+            scenario.waitForAcceptances();
+            scenario.waitForAcceptances();
+            oldSite.losePower();
+            for (SiteNode replica : replicas.subList(0, 2)) {
+                replica.getDisk().wipe();
+                replica.getRecordDisk().wipe();
+            }
+            oldSite.startNodes();
+            interruptPromotion(true, () -> oldSite.getVersion().getSiteRole() == Role.FENCED);
+
+            assertThatThrownBy(() -> runPromotion(false))
+                    .hasMessageContainingAll("partition-0 may lack saved entries", "--old-site-is-fenced");
+            runPromotion(true);
+
+            scenario.resumeAtOtherSite();
+            scenario.waitUntil(() -> !scenario.listVoidReceipts().isEmpty(), () -> "a notice");
+            assertLossIsPrinted(scenario.listVoidReceipts());
+        });
+    }
+
+    @Test
+    void shouldTakeEachRangeFromAnOldReplicaThatHasItIntact() {
+        runOnSmallSites(74, () -> {
+            SimulatedSite oldSite = scenario.getActiveSite();
+            cutSites();
+            runFor(20_000);
+            interruptPromotion(true, () -> oldSite.getVersion().getSiteRole() == Role.FENCED);
+            scenario.waitForSite(oldSite, Role.FENCED);
+            List<SiteNode> replicas = oldSite.getNodes(NodeKind.REPLICA);
+            for (int index = 0; index < NodeCounts.REPLICAS_PER_PARTITION; index++) {
+                deleteMissingSegment(replicas.get(index), index);
+            }
+
+            runPromotion(true);
+
+            scenario.resumeAtOtherSite();
+            assertNoLoss();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldWaitForASlowOldSiteUntilTheTimeout(boolean answersTheFence) {
+        runOnSmallSites(75, () -> {
+            SimulatedSite oldSite = scenario.getActiveSite();
+            cutSites();
+            scenario.waitForAcceptances();
+            if (!answersTheFence) {
+                oldSite.setBlocked(SimulatedOperator.HOST, true);
+                scenario.getSimulation()
+                        .schedule(SECONDS.toNanos(7), () -> oldSite.setBlocked(SimulatedOperator.HOST, false));
+            }
+            oldSite.getNodes().forEach(node -> node.setStartDelayNs(answersTheFence ? SECONDS.toNanos(7) : 0));
+
+            runPromotion(true);
+
+            scenario.resumeAtOtherSite();
+            assertNoLoss();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldCarryTheChangesThatTheStandbyHasMissedOrPrintTheirLoss(boolean isOldSiteLost) {
+        runOnSmallSites(76, () -> {
+            cutSites();
+            assertThat(tryChangeConfig(scenario.getActiveSite(), "rotated", step -> {}))
+                    .isTrue();
+            if (isOldSiteLost) {
+                scenario.getActiveSite().losePower();
+            }
+
+            runPromotion(true);
+
+            scenario.resumeAtOtherSite();
+            assertThat(readChanges(scenario.getActiveSite())).isEqualTo(isOldSiteLost ? "" : "rotated");
+            assertThat(output.toString().contains("changes of the configuration"))
+                    .isEqualTo(isOldSiteLost);
+            assertThat(scenario.getActiveSite()
+                            .getVersion()
+                            .files()
+                            .textsByName()
+                            .containsKey(LostHistory.FILE_NAME))
+                    .isEqualTo(isOldSiteLost);
+        });
+    }
+
+    @Test
+    void shouldCopyAWholeDayThatTheStandbyHasMissed() {
+        runOnSmallSites(77, () -> {
+            cutSites();
+            scenario.beginNextDay();
+
+            runPromotion(true);
+
+            scenario.resumeAtOtherSite();
+            assertNoLoss();
+        });
+    }
+
+    @Test
+    void shouldSwitchOnceTheStandbyHasCaughtUpWithANewDay() {
+        runOnSmallSites(78, () -> {
+            SimulatedSite oldSite = scenario.getActiveSite();
+            SimulatedSite newSite = scenario.getOtherSite();
+            cutSites();
+            scenario.beginNextDay();
+            scenario.getSimulation().schedule(SECONDS.toNanos(3), () -> oldSite.setBlocked(newSite, false));
+
+            runPromotion(false);
+
+            scenario.resumeAtOtherSite();
+            assertNoLoss();
+        });
+    }
+
+    @Test
+    void shouldNotFenceTheOldSiteForAStandbyThatCouldNotServe() {
+        runOnSmallSites(79, () -> {
+            List<SiteNode> gateways = scenario.getOtherSite().getNodes(NodeKind.GATEWAY);
+            gateways.get(0).setListenErrors(List.of("tls/key.pem is missing"));
+            assertThatThrownBy(() -> runPromotion(false)).hasMessageContainingAll("nothing has changed", "tls/key.pem");
+
+            gateways.forEach(SiteNode::crash);
+            assertThatThrownBy(() -> runPromotion(false)).hasMessageContainingAll("nothing has changed", "is down");
+
+            assertThat(scenario.getActiveSite().getVersion().getSiteRole()).isEqualTo(Role.ACTIVE);
+        });
+    }
+
+    private void cutSites() {
+        scenario.getActiveSite().setBlocked(scenario.getOtherSite(), true);
+    }
+
+    /** Deletes one of the segments that the standby lacks. It precedes the replica's snapshot. */
+    private void deleteMissingSegment(SiteNode replica, int segmentIndex) {
+        LogSizes sizes = scenario.getActiveSite().getLogSizes();
+        long standbyPosition = DataDirectory.readJournalIndex(
+                        scenario.getOtherSite().getNodes().get(0).getDisk(), sizes)
+                .getEndPosition();
+        long position = standbyPosition + (1 + 2L * segmentIndex) * sizes.segmentLength();
+        JournalIndex index = DataDirectory.readJournalIndex(replica.getDisk(), sizes);
+        SegmentDirectory segments = SegmentDirectory.scanFiles(replica.getDisk(), LogKind.JOURNAL, sizes);
+        assertThat(segments.hasFile(position)).isTrue();
+        replica.getDisk().delete(segments.getRawName(position));
+        replica.getDisk().delete(segments.getCompressedName(position));
+        assertThat(DataDirectory.readJournalIndex(replica.getDisk(), sizes).getEnd())
+                .isEqualTo(index.getEnd());
+    }
+}
