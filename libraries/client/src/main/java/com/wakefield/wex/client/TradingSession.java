@@ -167,7 +167,6 @@ public final class TradingSession implements AutoCloseable {
 
     /**
      * Like {@link #massCancel(long)}, but also cancels the open orders of the member's other sessions, native and FIX.
-     * If a failure makes the library resend it, it cancels their newer orders too.
      */
     public long massCancelAllSessions(long symbol) {
         return sendNewMassCancel(symbol, OrderFlags.ALL_SESSIONS);

@@ -162,7 +162,9 @@ public final class RequestQueue {
         session.raiseMark(request.orderId);
         if (request.isListed() || request.symbol == Symbols.ALL) {
             massCanceler.startMassCancel(session, request);
-            if (OrderFlags.coversAllSessions(request.flags) && state.rules.hasMemberCancels()) {
+            if (OrderFlags.coversAllSessions(request.flags)
+                    && state.rules.hasMemberCancels()
+                    && (!state.rules.runsMemberCancelsOnce() || session.memberCancels.tryAdd(request))) {
                 massCanceler.cancelOtherSessions(session, state.findBook(request.symbol));
             }
         } else {

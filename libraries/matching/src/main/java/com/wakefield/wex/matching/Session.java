@@ -50,6 +50,7 @@ public final class Session {
     public final NavigableMap<Long, Long> survivingSequencesByNotice = new TreeMap<>();
 
     public final LoginHistory loginHistory = new LoginHistory();
+    public final MemberCancelHistory memberCancels = new MemberCancelHistory();
     public final MassCancelQueue massCancels = new MassCancelQueue();
     public final SweepRateLimiter sweepLimiter = new SweepRateLimiter(1);
 

@@ -132,6 +132,18 @@ class ProtectionsTest extends EngineFixture {
     }
 
     @Test
+    void shouldCancelTheOtherSessionsOnlyAtTheFirstCopyOfAMemberWideMassCancel() {
+        assertThat(cancelAllSessions(5, 1)).containsExactly("MASS_CANCELED #5 count=0");
+        enterOffersAroundAnOwnOffer();
+        inputs.logIn(BUYER, 2);
+
+        assertThat(cancelAllSessions(5, 1)).containsExactly("MASS_CANCELED #5 count=0");
+
+        // A restarted process does not know the mark yet.
+        assertThat(cancelAllSessions(1, 2)).contains("CANCELED #2 100@10.00 leaves=0 MEMBER_CANCEL");
+    }
+
+    @Test
     void shouldIgnoreTheDisconnectionOfASupersededLogin() {
         enterBuy(1, 100, "9.00");
         inputs.logIn(BUYER, 2);
@@ -139,6 +151,15 @@ class ProtectionsTest extends EngineFixture {
         assertThat(sendInput(ControlInputs.encodeDisconnect(BUYER, 1))).isEmpty();
         assertThat(sendInput(ControlInputs.encodeDisconnect(BUYER, 2)))
                 .startsWith("CANCELED #1 100@9.00 leaves=0 DISCONNECTED");
+    }
+
+    private List<String> cancelAllSessions(long orderId, int firstLoginNumber) {
+        return sendBuyerInput(
+                Action.MASS_CANCEL,
+                input -> input.firstLoginNumber(firstLoginNumber)
+                        .request()
+                        .orderId(orderId)
+                        .flags((short) OrderFlags.ALL_SESSIONS));
     }
 
     private void enterOffersAroundAnOwnOffer() {

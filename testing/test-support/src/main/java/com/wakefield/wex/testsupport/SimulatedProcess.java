@@ -130,6 +130,10 @@ public final class SimulatedProcess {
         }
     }
 
+    public int countSockets() {
+        return platform.getNetwork().getChannels(SimulatedSocket.class).size();
+    }
+
     /** Multiplies the delay before each task of a worker thread by {@code factor}. */
     public void setWorkerSlowdown(int factor) {
         workerSlowdown = factor;

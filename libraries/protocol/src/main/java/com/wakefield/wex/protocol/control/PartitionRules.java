@@ -72,6 +72,11 @@ public record PartitionRules(int version, int maxOpenOrdersPerSession, int maxOp
         return version >= 4;
     }
 
+    /** Before version 5, each copy of a member-wide mass cancel cancels the other sessions' orders. */
+    public boolean runsMemberCancelsOnce() {
+        return version >= 5;
+    }
+
     /** Before version 3, each mass cancel runs a step at once, and can count orders that an earlier one covers. */
     public boolean hasOrderedMassCancels() {
         return version >= 3;

@@ -111,13 +111,17 @@ final class ProxyLink implements LinkProber.Link {
         prober.start();
     }
 
+    PeerClock getPeerClock() {
+        return prober.getPeerClock();
+    }
+
     void stopProbes() {
         prober.stop();
     }
 
     /** Appends {@code bytes}, which reached this node at {@code arrivalNs}. */
     void appendData(ByteBuffer bytes, long arrivalNs) {
-        PeerClock primaryClock = prober.getPeerClock();
+        PeerClock primaryClock = getPeerClock();
         long timeNs = primaryClock.hasSample() ? primaryClock.toPeerTimeNs(arrivalNs) : NO_TIME;
         // Without a time, the primary learns of a pause of this node only if that is stated as a wait.
         long waitNs = primaryClock.hasSample()

@@ -22,6 +22,7 @@ public final class SocketProxy {
     private final FixTransport member;
     private final FixTransport primary;
     private final ProxyLink link;
+    private final ClockRefresher clockRefresher;
     private final Timer readTimer;
     private boolean closed;
 
@@ -36,6 +37,7 @@ public final class SocketProxy {
                 null,
                 new PrimaryHandler());
         this.link = primary.openProxyLink();
+        this.clockRefresher = new ClockRefresher(loop, primaryEndpoint, link.getPeerClock());
         this.readTimer = loop.createTimer(this::updateReading);
         link.startProxying(member::readAcknowledgedOffset);
     }
@@ -56,6 +58,7 @@ public final class SocketProxy {
         closed = true;
         loop.getNetwork().releaseDescriptor();
         readTimer.cancel();
+        clockRefresher.cancel();
         link.stopProbes();
         member.flush();
         member.close();
@@ -67,6 +70,9 @@ public final class SocketProxy {
         boolean isPrimaryFull = primary.getPendingBytes() > MAX_PENDING_BYTES;
         member.setReadEnabled(!isPrimaryFull);
         primary.setReadEnabled(!isMemberFull);
+        if (isMemberFull && !isClosed()) {
+            clockRefresher.schedule();
+        }
         if ((isMemberFull || isPrimaryFull) && !isClosed()) {
             readTimer.schedule(READ_PAUSE_NS);
         }

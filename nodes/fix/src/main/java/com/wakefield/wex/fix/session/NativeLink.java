@@ -17,7 +17,9 @@ import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.FixPartitionMassCancelEncoder;
 import com.wakefield.wex.protocol.codec.FixSymbolRouteDecoder;
+import com.wakefield.wex.protocol.codec.GatewayOfferDecoder;
 import com.wakefield.wex.protocol.codec.GatewayQueryDecoder;
+import com.wakefield.wex.protocol.codec.GatewayQueryEncoder;
 import com.wakefield.wex.protocol.codec.LinkProbeReplyDecoder;
 import com.wakefield.wex.protocol.codec.LoginAcceptedDecoder;
 import com.wakefield.wex.protocol.codec.LoginEncoder;
@@ -93,6 +95,7 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
     private final ReportDecoder report = new ReportDecoder();
     private final long[] replayEndsByPartition;
     private final BitSet replayingPartitions = new BitSet();
+    private final BitSet queriedPartitions = new BitSet();
     private final FirstReplay firstReplay;
     private @Nullable Connection connection;
     private @Nullable LinkProber prober;
@@ -103,6 +106,7 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
     private long connectNs;
     private int usedLoginNumber;
     private int unsavedReportCount;
+    private boolean followsOffer;
     private boolean hasSentLogin;
     private boolean loggedIn;
     private boolean isLastReportReplayed;
@@ -117,7 +121,9 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
         this.readTimer = server.getLoop().createTimer(this::updateReading);
         this.watchdog = new GatewayWatchdog(server.getLoop(), this);
         this.gatewayFinder = new GatewayFinder(
-                server.getLoop(), server.getDirectory().getNativeCredentials(account), this::moveToGateway);
+                server.getLoop(),
+                server.getDirectory().getNativeCredentials(account),
+                target -> server.getQueryGroups().moveLinks(getGateway(), target));
         this.unansweredOrders = new UnansweredOrders(server.getInputs(), account.session());
         this.firstReplay = new FirstReplay(server.getLoop(), server.getInputs(), account.session());
         this.maxBacklogBytes =
@@ -170,8 +176,7 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
         FixDirectory directory = server.getDirectory();
         hasSentLogin = false;
         connectNs = server.getLoop().getNowNs();
-        connection = server.getLoop()
-                .connect(directory.getGateway(gatewayIndex), OPTIONS, directory.getNativeCredentials(account), this);
+        connection = server.getLoop().connect(getGateway(), OPTIONS, directory.getNativeCredentials(account), this);
     }
 
     /**
@@ -227,7 +232,8 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
         firstReplay.stopTimer();
         retryTimer.cancel();
         reconnectTimer.cancel();
-        gatewayFinder.stopQueries();
+        stopQueries();
+        server.getQueryGroups().removeLink(this);
         unansweredOrders.clear();
         if (prober != null) {
             prober.stop();
@@ -254,7 +260,8 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
         }
         SessionState state = server.getState(account);
         FixDirectory directory = server.getDirectory();
-        gatewayFinder.enableQueries(opened, directory.getGateway(gatewayIndex), directory.getGateways());
+        repeatQueries(opened);
+        gatewayFinder.enableQueries(opened, getGateway(), directory.getGateways());
         state.getStreamPositions().appendResumeMessages(opened);
         int gracePeriodMs = state.getCancelOnDisconnectMs() == CancelOnDisconnect.OFF
                 ? CancelOnDisconnect.OFF
@@ -289,7 +296,8 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
                         frame.decode(new FixSymbolRouteDecoder()).symbol());
             case TimeReplyDecoder.TEMPLATE_ID -> watchdog.onTimeReply(frame.decode(new TimeReplyDecoder()));
             case MoveSessionDecoder.TEMPLATE_ID -> onMoveRequest(frame.getPayloadText(new MoveSessionDecoder()));
-            case GatewayQueryDecoder.TEMPLATE_ID -> gatewayFinder.forwardQuery(frame);
+            case GatewayQueryDecoder.TEMPLATE_ID -> onGatewayQuery(frame);
+            case GatewayOfferDecoder.TEMPLATE_ID -> {}
             case LoginAcceptedDecoder.TEMPLATE_ID -> onLoginAccepted();
             case LoginRejectedDecoder.TEMPLATE_ID -> {
                 LoginRejectedDecoder rejection = frame.decode(new LoginRejectedDecoder());
@@ -343,6 +351,37 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
                 .filter(gateway -> gateway.toString().equals(target))
                 .findAny()
                 .ifPresent(this::moveToGateway);
+    }
+
+    private Endpoint getGateway() {
+        return server.getDirectory().getGateway(gatewayIndex);
+    }
+
+    void stopQueries() {
+        gatewayFinder.stopQueries();
+    }
+
+    void followOffer(Endpoint gateway) {
+        followsOffer = true;
+        moveToGateway(gateway);
+    }
+
+    private void onGatewayQuery(Frame query) {
+        queriedPartitions.set(query.decode(new GatewayQueryDecoder()).partition());
+        if (server.getQueryGroups().addQuery(getGateway(), this)) {
+            gatewayFinder.forwardQuery(query);
+        }
+    }
+
+    /** A gateway that lacks another partition accepts a login only if it has made that session an offer. */
+    private void repeatQueries(Connection opened) {
+        if (followsOffer) {
+            queriedPartitions.stream()
+                    .forEach(partition ->
+                            opened.append(new GatewayQueryEncoder()).partition(partition));
+        }
+        followsOffer = false;
+        queriedPartitions.clear();
     }
 
     private void moveToGateway(Endpoint gateway) {

@@ -59,6 +59,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     private final BlockLoader blockLoader;
     private final ListStepScheduler listSteps;
     private final GracePeriodClock gracePeriodClock;
+    private final GatewayQueryGroups queryGroups;
     private final Int2ObjectHashMap<ActiveSession> sessions = new Int2ObjectHashMap<>();
     private final Set<FixConnection> connections = new LinkedHashSet<>();
     private final UnauthenticatedConnections<FixConnection> unauthenticated =
@@ -102,6 +103,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
         this.counters = services.counters();
         this.blockLoader = services.blockLoader();
         this.gracePeriodClock = services.gracePeriodClock();
+        this.queryGroups = new GatewayQueryGroups(loop);
         this.listSteps = new ListStepScheduler(loop, this);
         this.formatter = new MessageFormatter(loop.getClock());
         state.setListener(this);
@@ -308,6 +310,10 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     @Nullable
     ActiveSession findActiveSession(int session) {
         return sessions.get(session);
+    }
+
+    GatewayQueryGroups getQueryGroups() {
+        return queryGroups;
     }
 
     GracePeriodClock getGracePeriodClock() {

@@ -14,10 +14,11 @@ import com.wakefield.wex.transport.node.Node;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** The offset by which {@code next-day} judges a reader counts only the bytes that the member's host has received. */
+/** A member reads slowly. {@code next-day} judges it by the offset that its host has acknowledged. */
 class ReaderProgressTest {
     @AutoClose
     private final TestExchange exchange = new TestExchange();
@@ -41,6 +42,28 @@ class ReaderProgressTest {
         exchange.runForMs(1_000);
 
         assertThat(pollReadOffset()).isEqualTo(stalledOffset + 1_000);
+    }
+
+    @Test
+    void shouldAcceptAnOrderAtABackupAfterMinutesOfSlowReading() {
+        TestInitiator member = exchange.logOn(
+                "fix-1", exchange.getFixGateways(Node.Role.BACKUP).get(0));
+        member.getConnection().setReadEnabled(false);
+        for (int index = 0; index < 20_000; index++) {
+            member.send("35=H|11=unknown|55=ACME|54=1");
+            exchange.runForMs(index % 10 == 0 ? 1 : 0);
+        }
+        for (int timeMs = 0; timeMs < 200_000; timeMs += 100) {
+            member.limitNextRead(1_000);
+            member.send("35=0");
+            exchange.runForMs(100);
+        }
+        TestInitiator seller = exchange.logOn("fix-2");
+        seller.enterOrder("11=sell|54=2");
+
+        member.sendOrder("11=buy");
+
+        assertThat(seller.readMessagesFor(100)).as("fills").hasSize(1);
     }
 
     private long pollReadOffset() {

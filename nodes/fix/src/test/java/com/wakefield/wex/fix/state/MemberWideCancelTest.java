@@ -9,6 +9,7 @@ import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -65,5 +66,24 @@ class MemberWideCancelTest {
         otherMember.expectSilence();
         assertThat(nativeReports)
                 .containsExactly("ACCEPTED NONE", "CANCELED MEMBER_CANCEL", "MASS_CANCELED MEMBER_CANCEL");
+    }
+
+    @Test
+    void shouldNotCancelALaterOrderOfAnotherSessionWhenTheShardResends() {
+        List<SimulatedProcess> otherPartition =
+                exchange.getProcesses(exchange.getConfig().getReplicas(1));
+        otherPartition.forEach(SimulatedProcess::pause);
+        fixSession.send("35=q|11=all|530=7|5012=Y");
+        fixSession.expectMessage("150=4|11=acme");
+        exchange.runForMs(10);
+        nativeSession.enter(2, ACME, Side.BUY, 100, Prices.parse("9"), TimeInForce.DAY);
+        exchange.runForMs(10);
+
+        exchange.killAndRestart(exchange.getFixPrimary());
+        exchange.runForMs(1_000);
+        otherPartition.forEach(SimulatedProcess::resume);
+        exchange.waitUntil(() -> exchange.getFixState("fix-1").getPendingRequestCount() == 0);
+
+        assertThat(nativeReports).endsWith("ACCEPTED NONE").containsOnlyOnce("CANCELED MEMBER_CANCEL");
     }
 }

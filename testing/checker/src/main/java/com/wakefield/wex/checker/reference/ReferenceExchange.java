@@ -188,7 +188,10 @@ public final class ReferenceExchange implements InputHandler {
     private void cancelOtherSessions(OrderInputDecoder input, @Nullable ReferenceBook book) {
         ReferenceSession requester = reporter.getSession(input.session());
         SessionRules rules = requester.rules;
-        if (OrderFlags.coversAllSessions(input.request().flags()) && reporter.rules.version() >= 4 && rules != null) {
+        if (OrderFlags.coversAllSessions(input.request().flags())
+                && reporter.rules.version() >= 4
+                && (reporter.rules.version() < 5 || requester.tryStartMemberCancel(input))
+                && rules != null) {
             market.massCancels.startForMember(
                     session -> session != requester && session.belongsTo(rules.memberId()), book);
         }

@@ -1,9 +1,11 @@
 package com.wakefield.wex.checker.reference;
 
 import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.control.SessionRules;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -31,6 +33,25 @@ final class ReferenceSession {
     String memberName = "";
 
     private final NavigableMap<Long, Integer> lastLoginsByMark = new TreeMap<>();
+
+    /** The login and the order ID of the latest member-wide mass cancel that has run. */
+    private final Map<Long, Map.Entry<Integer, Long>> memberCancelsBySymbol = new HashMap<>();
+
+    /** Returns whether the member-wide mass cancel {@code input} is no resend of one that has run. */
+    boolean tryStartMemberCancel(OrderInputDecoder input) {
+        Map.Entry<Integer, Long> last =
+                memberCancelsBySymbol.get(input.request().symbol());
+        boolean isNew = last == null
+                || input.firstLoginNumber() == 0
+                || input.firstLoginNumber() > last.getKey()
+                || input.request().orderId() > last.getValue();
+        if (isNew) {
+            memberCancelsBySymbol.put(
+                    input.request().symbol(),
+                    Map.entry(loginNumber, input.request().orderId()));
+        }
+        return isNew;
+    }
 
     boolean belongsTo(long memberId) {
         return rules != null && rules.memberId() == memberId;
