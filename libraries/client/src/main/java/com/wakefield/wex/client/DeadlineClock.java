@@ -72,7 +72,8 @@ final class DeadlineClock {
         } else {
             Arrays.fill(arrivalOffsetsNs, minOffsetNs);
         }
-        gatewayClock.addSample(reply.timeNs(), loop.getClock().getMonotonicNs());
+        gatewayClock.addSample(
+                reply.timeNs(), reply.clientTimeNs(), loop.getClock().getMonotonicNs());
         arrivalOffsetNs = Long.MAX_VALUE;
         for (long offsetNs : arrivalOffsetsNs) {
             arrivalOffsetNs = Math.min(arrivalOffsetNs, offsetNs);

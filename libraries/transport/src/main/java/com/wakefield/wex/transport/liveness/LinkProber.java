@@ -86,7 +86,7 @@ public final class LinkProber {
             long machineDelayNs) {
         connection
                 .append(encoder)
-                .timeNs(loop.getNowNs())
+                .timeNs(loop.getClock().getMonotonicNs())
                 .maxQueuedNs(loop.getNowNs() - connection.getArrivalNs())
                 .appliedPosition(appliedPosition)
                 .gatewayCount(gatewayCount)
@@ -156,7 +156,7 @@ public final class LinkProber {
             throw new ProtocolException("LinkProbeReply without a probe");
         }
         long nowNs = loop.refreshTime();
-        peerClock.addSample(peerTimeNs, nowNs);
+        peerClock.addSample(peerTimeNs, sentNs, nowNs);
         long maxQueuedNs = peerQueuedNs + nowNs - (sentBehindBacklog ? sentNs : arrivalNs);
         lastWireTimeNs = Math.max(0, nowNs - sentNs - maxQueuedNs);
         estimator.addSample(nowNs - sentNs, maxQueuedNs, nowNs);

@@ -5,17 +5,21 @@ package com.wakefield.wex.transport.timing;
  * their deliveries, so a delayed message cannot postpone a deadline.
  */
 public final class PeerClock {
-    /** Two monotonic clocks drift apart by at most 200 parts per million. */
+    /** Unless one is slewed, two monotonic clocks drift apart by at most 200 parts per million. */
     public static final int DRIFT_DIVISOR = 5_000;
 
     private boolean hasSample;
     private long offsetNs;
     private long sampleNs;
 
-    /** The peer's clock showed {@code peerTimeNs} before the local time {@code nowNs}. */
-    public void addSample(long peerTimeNs, long nowNs) {
-        long decayedOffsetNs = hasSample ? offsetNs - (nowNs - sampleNs) / DRIFT_DIVISOR : Long.MIN_VALUE;
-        offsetNs = Math.max(peerTimeNs - nowNs, decayedOffsetNs);
+    /**
+     * The peer's clock showed {@code peerTimeNs} between the local times {@code requestNs} and {@code nowNs}. That can
+     * refute the earlier samples, since a time daemon slews a monotonic clock by far more than its drift.
+     */
+    public void addSample(long peerTimeNs, long requestNs, long nowNs) {
+        long decayedOffsetNs = offsetNs - (nowNs - sampleNs) / DRIFT_DIVISOR;
+        boolean isConsistent = hasSample && decayedOffsetNs <= peerTimeNs - requestNs;
+        offsetNs = Math.max(peerTimeNs - nowNs, isConsistent ? decayedOffsetNs : Long.MIN_VALUE);
         sampleNs = nowNs;
         hasSample = true;
     }

@@ -36,11 +36,17 @@ public final class QueueDelayController {
     private long pathDelayNs;
     private long lastSampleNs;
 
+    /** As measured before the last idle period. */
+    private long previousPathDelayNs = Long.MAX_VALUE;
+
     public QueueDelayController() {
         this(lastPathDelayNs -> INITIAL_PATH_DELAY_NS);
     }
 
-    /** {@code idleDelayEstimate} maps the last measured latency, or 0, to the one to assume after an idle period. */
+    /**
+     * {@code idleDelayEstimate} maps the lower latency of the last two busy periods, or 0, to the one to assume after
+     * an idle period.
+     */
     public QueueDelayController(LongUnaryOperator idleDelayEstimate) {
         this.idleDelayEstimate = idleDelayEstimate;
     }
@@ -54,7 +60,10 @@ public final class QueueDelayController {
     public void onSend(long position, long nowNs) {
         if (sendTimesNs.isEmpty()) {
             if (estimator.getSampleCount() == 0 || nowNs - lastSampleNs > MAX_ESTIMATE_AGE_NS) {
-                pathDelayNs = idleDelayEstimate.applyAsLong(estimator.getPathDelayNs());
+                // A period can consist of one late sample, which says nothing about the usual latency.
+                pathDelayNs = idleDelayEstimate.applyAsLong(Math.min(estimator.getPathDelayNs(), previousPathDelayNs));
+                previousPathDelayNs =
+                        estimator.getSampleCount() == 0 ? previousPathDelayNs : estimator.getPathDelayNs();
                 estimator.reset();
             }
             startBatch(nowNs);

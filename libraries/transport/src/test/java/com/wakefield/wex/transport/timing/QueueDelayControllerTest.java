@@ -50,6 +50,21 @@ class QueueDelayControllerTest {
         assertThat(controller.getEstimator().getBaseRoundTripNs()).isEqualTo(40 * MILLISECOND_NS);
     }
 
+    @Test
+    void shouldNotTakeOneLateSampleBetweenIdlePeriodsForTheUsualLatency() {
+        QueueDelayController saves = new QueueDelayController(pathDelayNs -> pathDelayNs);
+        for (int latencyMs : new int[] {1, 400}) {
+            saves.onSend(++position, nowNs);
+            nowNs += latencyMs * MILLISECOND_NS;
+            saves.onAcknowledge(position, nowNs);
+            nowNs += 2_000 * MILLISECOND_NS;
+        }
+
+        saves.onSend(++position, nowNs);
+
+        assertThat(saves.isOverdue(nowNs + 10 * MILLISECOND_NS)).isTrue();
+    }
+
     private void sendOncePerMs(int durationMs, int latencyMs) {
         for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
             nowNs += MILLISECOND_NS;

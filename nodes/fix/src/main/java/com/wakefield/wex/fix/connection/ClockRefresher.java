@@ -63,13 +63,14 @@ final class ClockRefresher implements ByteConnection.Handler {
                 loop, loop.getNetwork().connect(primaryEndpoint), new ArrivalEstimator(loop), null, this);
         ProxyLink link = transport.openProxyLink();
         link.startProxying(() -> 0);
-        loop.createTimer(() -> finishSampling(transport, link)).schedule(SAMPLING_DURATION_NS);
+        long startNs = loop.getNowNs();
+        loop.createTimer(() -> finishSampling(transport, link, startNs)).schedule(SAMPLING_DURATION_NS);
     }
 
-    private void finishSampling(FixTransport transport, ProxyLink link) {
+    private void finishSampling(FixTransport transport, ProxyLink link, long startNs) {
         PeerClock sampledClock = link.getPeerClock();
         if (sampledClock.hasSample()) {
-            primaryClock.addSample(sampledClock.toPeerTimeNs(loop.getNowNs()), loop.getNowNs());
+            primaryClock.addSample(sampledClock.toPeerTimeNs(loop.getNowNs()), startNs, loop.getNowNs());
         }
         link.stopProbes();
         transport.close();

@@ -11,6 +11,7 @@ import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.SlotQueue;
 import com.wakefield.wex.transport.metrics.StageLatencies.Stage;
@@ -47,6 +48,10 @@ final class InputWindow {
      * Inputs that are sent within this time share one {@code InputTime}. They wait no longer for the iteration's end.
      */
     private static final long BATCH_DURATION_NS = MICROSECONDS.toNanos(200);
+
+    /** {@link #resendAll} appends them at once, and a link closes if its unsent output exceeds its limit. */
+    private static final int MAX_INPUT_COUNT =
+            ConnectionOptions.INTERNAL.maxPendingBytes() / 2 / Requests.MAX_INPUT_FRAME_LENGTH;
 
     private static final long OUTDATED = Long.MIN_VALUE;
 
@@ -231,8 +236,14 @@ final class InputWindow {
         pauseCheckNs = loop.getNowNs();
     }
 
-    /** Returns the size, or 0 while the partition does not answer. All inputs of one read share the result. */
+    /**
+     * Returns the size, or 0 at the capacity or while the partition does not answer. All inputs of one read share the
+     * result.
+     */
     private int getUsableSize() {
+        if (inputs.getTailSequence() - inputs.getHeadSequence() >= MAX_INPUT_COUNT) {
+            return 0;
+        }
         if (usableSizeNs != loop.getNowNs()) {
             usableSizeNs = loop.getNowNs();
             usableSize = isAnswering() ? getSize() : 0;

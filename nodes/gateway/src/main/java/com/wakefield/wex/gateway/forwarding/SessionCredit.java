@@ -58,6 +58,8 @@ public final class SessionCredit {
 
     /** A request has waited {@code waitNs} in the socket. Both times are on the running clock. */
     public void onRequest(long waitNs, long nowNs) {
+        // The request that ends an interval counts in it too, since it shows whether the queue has drained meanwhile.
+        minWaitNs = Math.min(minWaitNs, waitNs);
         if (nowNs - intervalStartNs >= INTERVAL_NS) {
             lateIntervalCount = minWaitNs > START_WAIT_NS ? lateIntervalCount + 1 : 0;
             if (rate != UNLIMITED || (lateIntervalCount >= START_INTERVAL_COUNT && minWaitNs >= previousMinWaitNs)) {
@@ -65,10 +67,9 @@ public final class SessionCredit {
             }
             intervalStartNs = nowNs;
             previousMinWaitNs = minWaitNs;
-            minWaitNs = Long.MAX_VALUE;
+            minWaitNs = waitNs;
             requestCount = 0;
         }
-        minWaitNs = Math.min(minWaitNs, waitNs);
         requestCount++;
     }
 
