@@ -23,3 +23,20 @@ One condition starts and continues a compaction: more than two entries per open 
 
 The most expensive order grew from 300 to 440 bytes per matcher: 28 for its latest ID, 104 for a sparse list, and 8 for its trie node's sum. With two matchers, the default of 5 million orders
 plans 5.6 GB instead of 4.1. An ordinary book uses no more than before. Counting the sparse lists only where sessions times symbols exceed the budget was rejected: both grow during a day, when the orders may already rest.
+
+## The cost
+
+This matcher, with all changes of rules 5, ran beside c99d415's in one JVM, in alternate batches of `benchmarks/matcher`'s commands, with equal trades. A figure is one JVM's median ratio of thread CPU time, on a machine with a load average of 50 to 70.
+
+| Resting orders | Inputs per entry | Ratio to c99d415 |
+|---|---|---|
+| 1,000 in one book | 32 | 0.95, 1.01, 1.02 |
+| 1,000 in one book | 1 | 1.01, 1.01, 1.02 |
+| 2 million in 2,000 books | 32 | 0.95, 0.97, 1.01 |
+| 2 million in 2,000 books | 1 | 0.95 |
+| 2 million in one book | 32 | 0.68, 0.69, 0.69 |
+
+The last row is not claimed as a gain: its cause was not found, and these runs are too short for the large books to reach a compaction. In one run each of `benchmarks/matcher-extremes --reserve`, opening 4,000 books with 2 million orders took 441 ms of
+the matcher's time against 426, and one book with 2 million levels 1,177 against 1,079. Neither had a screening.
+
+With 18 sessions that took turns to rest and replace a million orders, the publishers ended at 509 MB. With 65,535 symbols and 4,000 sessions, the largest node took 617 MB instead of 2.5 GB.

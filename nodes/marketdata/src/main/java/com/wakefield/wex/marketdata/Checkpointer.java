@@ -147,23 +147,28 @@ final class Checkpointer {
         CloseHelper.close(replayedEngine);
     }
 
-    /** Starts a checkpoint if one is due. The matcher must have just applied {@code entry}. */
-    void onEntryApplied(LogRecord entry) {
+    /**
+     * Starts a checkpoint if one is due. The matcher must have just applied {@code entry}. A publisher's memory holds
+     * two matchers, so a large state waits while it {@code hasInterimMatcher}.
+     */
+    void onEntryApplied(LogRecord entry, boolean hasInterimMatcher) {
         appliedPosition = entry.getEndPosition();
         if (entry.getEpoch() != epoch) {
             epoch = entry.getEpoch();
             historyIds = HistoryIds.addIfStartedBy(historyIds, entry);
         }
+        boolean isSmall = engine.getRestingOrderCount() <= MAX_COPIED_ORDER_COUNT;
         if (appliedPosition - lastPosition < cluster.settings().snapshotIntervalBytes()
                 || loop.getNowNs() < earliestSaveNs
-                || isDiscarding) {
+                || isDiscarding
+                || (hasInterimMatcher && !isSmall)) {
             return;
         }
         lastPosition = appliedPosition;
         earliestSaveNs = Long.MAX_VALUE;
         Header header =
                 new Header(JournalCursor.createAfter(entry, historyIds), directoryId, itchFeed.createCheckpoint());
-        if (engine.getRestingOrderCount() <= MAX_COPIED_ORDER_COUNT) {
+        if (isSmall) {
             saveCopy(header);
         } else {
             scheduleReplay(header, MAX_DEFERRAL_SECONDS);

@@ -307,7 +307,7 @@ public final class PublisherNode implements ManagedNode {
             if (interim != null) {
                 selectMatcher();
             }
-            checkpointer.onEntryApplied(entry);
+            checkpointer.onEntryApplied(entry, interim != null);
             loop.getStageLatencies().record(Stage.FEED, loop.getClock().getWallClockNs() - entry.getTimestampNs());
         }
 

@@ -162,6 +162,26 @@ class PublisherNodeTest {
         feed.subscribeToAll(0, 10, 0);
     }
 
+    @Test
+    void shouldNotReplayForACheckpointWhileAnInterimMatcherMayNeedThatMemory() {
+        feed.getProcess(PUBLISHER).crash();
+        IntStream.range(0, 3 * Checkpointer.MAX_COPIED_ORDER_COUNT).forEach(this::enterRestingOrder);
+        startWithOneReplica();
+        PublisherNode publisher = (PublisherNode) feed.getNode(PUBLISHER);
+        feed.getProcess(PUBLISHER).execute(() -> publisher.startInterimBooks((input, engine) -> {}));
+
+        for (int elapsedMs = 0; elapsedMs < 60_000 && !publisher.isReady(); elapsedMs += 10) {
+            feed.runFor(10);
+            assertThat(feed.getReplica(0).getSubscriberCount()).isLessThanOrEqualTo(1);
+        }
+
+        assertThat(publisher.isReady()).isTrue();
+        feed.tradeFor(1_100);
+        assertThat(feed.getReplica(0).getSubscriberCount())
+                .as("with the replay for a checkpoint")
+                .isEqualTo(2);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"checkpoint", "itch.log"})
     void shouldReplayTheWholeJournalIfAFileIsTruncated(String fileName) {
