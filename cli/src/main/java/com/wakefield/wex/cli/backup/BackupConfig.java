@@ -6,8 +6,8 @@ import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.accounts.Account;
 import com.wakefield.wex.config.accounts.Accounts;
 import com.wakefield.wex.config.accounts.CredentialsFile;
+import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -21,7 +21,7 @@ record BackupConfig(Path path) {
     private static final String OMITTED_PASSWORD = "omitted";
 
     void writeFiles(ConfigFiles files, List<Account> accounts) throws IOException {
-        Files.createDirectories(path);
+        FileSystemDisk.createSyncedDirectory(path);
         files.withoutSecrets().write(path);
         CredentialsFile.write(
                 path.resolve(ACCOUNTS_FILE_NAME),

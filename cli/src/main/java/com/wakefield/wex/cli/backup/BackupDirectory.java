@@ -44,7 +44,7 @@ record BackupDirectory(Path path) {
 
     /** Creates the directory, or empties an interrupted backup. The caller holds the lock while it writes. */
     LockFile beginWriting() throws IOException {
-        Files.createDirectories(path);
+        FileSystemDisk.createSyncedDirectory(path);
         FileSystemDisk disk = new FileSystemDisk(path);
         if (disk.exists(MANIFEST_NAME)) {
             throw new InputException(path, "this is already a backup; choose another --output");

@@ -278,7 +278,8 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity
 
     private void prepareReplacement(NodeConfig replica, RecoveryPlan plan, long keptPosition, DirectBuffer auditInput)
             throws IOException {
-        Path directory = Files.createDirectories(getDirectory(replica));
+        Path directory = getDirectory(replica);
+        FileSystemDisk.createSyncedDirectory(directory);
         IoUtil.delete(getReplacement(replica).toFile(), false);
         DiskTree replacement = new FileSystemDisk(dataRoot).openSubdirectory(getName(getReplacement(replica)));
         DataDirectory.assignIdentity(replacement, identity, LogSizes.DEFAULTS);

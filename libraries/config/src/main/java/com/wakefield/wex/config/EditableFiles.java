@@ -134,7 +134,7 @@ final class EditableFiles {
         Path editsPath = path.resolve(HISTORY_DIRECTORY_NAME).resolve("edits-before-" + newRevision);
         Set<String> lines = new LinkedHashSet<>(readReplacedEdits());
         try {
-            Files.createDirectories(editsPath);
+            FileSystemDisk.createSyncedDirectory(editsPath);
             for (String name : editedNames) {
                 if (Files.exists(path.resolve(name))) {
                     try (AtomicFile copy = new AtomicFile(editsPath.resolve(name), TextFiles.SECRET_MODE)) {

@@ -8,9 +8,9 @@ import com.wakefield.wex.config.csv.CsvWriter;
 import com.wakefield.wex.protocol.attribute.AttributeDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;
 import java.net.URLEncoder;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -53,13 +53,13 @@ public final class ExportTradesCommand extends InquiryCommand {
                         .ifPresent(shard -> clOrdIdsBySession.put(session, new FillClOrdIds(records, shard, session)));
             }
         }
-        Path directory = Files.createDirectories(
-                outputDirectory != null
-                        ? outputDirectory
-                        : openLocalDirectory()
-                                .path()
-                                .resolve("exports")
-                                .resolve(Integer.toString(records.getConfig().tradingDay())));
+        Path directory = outputDirectory != null
+                ? outputDirectory
+                : openLocalDirectory()
+                        .path()
+                        .resolve("exports")
+                        .resolve(Integer.toString(records.getConfig().tradingDay()));
+        FileSystemDisk.createSyncedDirectory(directory);
         for (int index = 0; index < members.size(); index += MEMBERS_PER_BATCH) {
             writeFiles(
                     records,
