@@ -135,7 +135,7 @@ test=replication.log.OutputLogTest#shouldWriteDespiteSlowSyncsBeforeTheBacklogIs
 define_mutation ignore-record-checksums RecordBuffer \
   'return (int) crc.getValue();' 'return 0;'
 define_mutation never-backfill-history LogRepairer \
-  'verifiedPosition += length;' 'verifiedPosition = limitPosition; if (true) { return; }'
+  '!fetcher.tryStartRun(position, limitPosition)' '(verifiedPosition = limitPosition) < 0'
 
 # Trading days
 define_mutation start-each-day-cold Replica \
@@ -254,9 +254,12 @@ test=replication.consensus.StandbyTest#shouldSetAsideEntriesThatARecoveryOfTheAc
   'loop.execute(StandbyReplica.this::stopFollowing);' ''
 
 # History
-test=replication.consensus.EarlyReadinessTest#shouldBeReadyWithoutTheHistoryOnlyWhileBothPeersHaveIt \
-  define_mutation be-ready-beside-the-only-history Replica \
-  'peer.getStatus().hasHistory()' 'true'
+test=replication.consensus.EarlyReadinessTest#shouldServeButNotBeReadyWithoutTheHistory \
+  define_mutation be-ready-without-the-history Replica \
+  '&& hasHistory();' ';'
+test=replication.repair.StaleEntryTest \
+  define_mutation accept-entries-of-any-epoch RecordBuffer \
+  '!epochs.excludesRecord(record)' 'true'
 test=replication.recovery.RecoveryFromSnapshotTest#shouldNotCountTheSnapshotOfAReplicaThatLacksAnOlderSegment \
   define_mutation recover-from-a-snapshot-without-history StoredLogs \
   'return position == endPosition;' 'return true;'

@@ -51,9 +51,11 @@
     <field name="historyIds" id="34" type="HistoryIds" sinceVersion="4"
       description="The last of the journal; that of the last cold vote; the last of the journal that got that vote."/>
     <field name="hasHistory" id="60" type="BooleanType" sinceVersion="4"
-      description="The sender has both logs from the start of the day, without known damage."/>
+      description="The sender can read both logs from the start of the day. Only version 4 acts on it."/>
     <field name="echoDelayNs" id="35" type="OptionalInt64" sinceVersion="4" description="From the arrival of echoedNs until sentNs."/>
     <field name="machineDelayNs" id="36" type="OptionalInt64" sinceVersion="4" description="See HealthMeter.java."/>
+    <field name="hasDiskHeadroom" id="61" type="BooleanType" sinceVersion="5"
+      description="The sender's unwritten records are less than half of what would slow down a primary."/>
   </sbe:message>
 
   <sbe:message name="HandoverNotice" id="190" sinceVersion="4" description="From a primary: store the next epoch now."/>

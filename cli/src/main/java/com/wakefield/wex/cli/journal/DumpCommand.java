@@ -7,6 +7,7 @@ import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.replication.log.LogVerifier;
 import com.wakefield.wex.replication.segment.LogSizes;
+import com.wakefield.wex.replication.storage.SnapshotStore;
 import com.wakefield.wex.transport.disk.Disk;
 import java.util.List;
 import java.util.function.Consumer;
@@ -61,7 +62,11 @@ final class DumpCommand implements Runnable {
         InputFormatter formatter = new InputFormatter(session, symbol == null ? Symbols.ALL : Symbols.encode(symbol));
         BufferedOutput output = new BufferedOutput(spec.commandLine().getOut());
         LogVerifier.Result result = LogVerifier.verifyJournal(
-                disks.get(0), LogSizes.DEFAULTS, limitPosition, entry -> printEntry(entry, formatter, output));
+                disks.get(0),
+                LogSizes.DEFAULTS,
+                SnapshotStore.readEpochs(disks.get(0)),
+                limitPosition,
+                entry -> printEntry(entry, formatter, output));
         output.flush();
         if (result.isDamaged()) {
             throw new IllegalStateException("the journal in " + disks.get(0) + " is " + result);

@@ -168,8 +168,8 @@ final class NodeControl {
         List<NodeConfig> sources = client.getConfig().getNodes(sourceKind).stream()
                 .filter(source -> partitions.contains(source.partition()))
                 .toList();
-        Predicate<Map<NodeConfig, NodeState>> includesSource =
-                states -> states.values().stream().anyMatch(state -> state.ready() && state.role() != Role.BACKUP);
+        Predicate<Map<NodeConfig, NodeState>> includesSource = states -> states.values().stream()
+                .anyMatch(state -> state.role() == Role.PRIMARY || (state.ready() && state.role() != Role.BACKUP));
         return includesSource.test(
                 client.callNodesUntil(sources, MaintenanceOperations.STATE, new Empty(), includesSource)
                         .replies());

@@ -9,6 +9,7 @@ import com.wakefield.wex.protocol.control.ReservedCommandIds;
 import com.wakefield.wex.replication.log.LogVerifier;
 import com.wakefield.wex.replication.metadata.IdentityFile;
 import com.wakefield.wex.replication.segment.LogSizes;
+import com.wakefield.wex.replication.storage.SnapshotStore;
 import com.wakefield.wex.transport.disk.Disk;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.nio.file.Files;
@@ -96,6 +97,7 @@ public final class PastDayReports {
             LogVerifier.verifyJournal(
                     disk,
                     LogSizes.DEFAULTS,
+                    SnapshotStore.readEpochs(disk),
                     Long.MAX_VALUE,
                     entry -> engine.onEntry(entry, (timestampNs, input) -> {}));
             return engine.hasCommand(ReservedCommandIds.END_OF_DAY);

@@ -119,6 +119,24 @@ public final class TestReplicaSet implements AutoCloseable {
         }
     }
 
+    /** Crashes the primary after it has synced inputs that no backup gets, and returns the image of its disk. */
+    public SimulatedDisk.Image failOverWithUnsavedInputs(int inputCount) {
+        TestReplica primary = waitForPrimary();
+        getBackups().forEach(backup -> simulation.getNetwork().partition(getHostName(primary), getHostName(backup)));
+        for (int count = 0; count < inputCount; count++) {
+            appendInput(primary.getReplica());
+        }
+        simulation.runFor(Duration.ofMillis(30));
+        primary.losePower();
+        waitForPrimary();
+        simulation.getNetwork().heal();
+        return primary.getDisk().createImage();
+    }
+
+    private static String getHostName(TestReplica replica) {
+        return replica.getProcess().getHost().getName();
+    }
+
     /** Runs long enough for pending syncs, snapshots, repairs and compression to finish. */
     public void finishBackgroundWork() {
         simulation.runFor(Duration.ofSeconds(6));

@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -40,6 +42,7 @@ public final class SimulatedDisk implements DiskTree {
     private final Map<String, FileContent> syncedFiles = new TreeMap<>();
     private final List<Consumer<Map<String, FileContent>>> unsyncedOperations = new ArrayList<>();
     private final Map<String, SimulatedDisk> subdirectories = new TreeMap<>();
+    private final Set<String> brokenLinkNames = new TreeSet<>();
     private long capacityBytes = Long.MAX_VALUE;
     private boolean linkable = true;
     private boolean supportsDirectIo = true;
@@ -80,7 +83,7 @@ public final class SimulatedDisk implements DiskTree {
 
     @Override
     public Optional<Disk> findSubdirectory(String name) {
-        return Optional.ofNullable(subdirectories.get(name));
+        return brokenLinkNames.contains(name) ? Optional.empty() : Optional.ofNullable(subdirectories.get(name));
     }
 
     /**
@@ -89,6 +92,15 @@ public final class SimulatedDisk implements DiskTree {
      */
     public SimulatedDisk mountSubdirectory(String name) {
         return subdirectories.computeIfAbsent(name, key -> new SimulatedDisk(simulation, description + "/" + key));
+    }
+
+    /** Makes the subdirectory {@code name} appear as a symbolic link whose target is gone, or restores it. */
+    public void setLinkBroken(String name, boolean broken) {
+        if (broken) {
+            brokenLinkNames.add(name);
+        } else {
+            brokenLinkNames.remove(name);
+        }
     }
 
     @Override
@@ -145,7 +157,9 @@ public final class SimulatedDisk implements DiskTree {
 
     @Override
     public List<String> listFiles() {
-        return List.copyOf(files.keySet());
+        List<String> names = new ArrayList<>(files.keySet());
+        names.addAll(brokenLinkNames);
+        return names;
     }
 
     @Override
@@ -274,6 +288,33 @@ public final class SimulatedDisk implements DiskTree {
         syncedFiles.clear();
         image.files.forEach((name, content) -> syncedFiles.put(name, content.copy()));
         revertDirectory();
+    }
+
+    /** Copies the files of {@code image} over the present ones, and keeps all others, as {@code cp} does. */
+    public void overlayImage(Image image) {
+        Image merged = createImage();
+        merged.files.putAll(image.files);
+        restoreImage(merged);
+    }
+
+    /**
+     * Gives the page at {@code fileOffset} of the file {@code name} its content in {@code image}, or zeros, as if the
+     * device had lost the later writes.
+     */
+    public void revertPage(String name, long fileOffset, Image image) {
+        long pageOffset = fileOffset - fileOffset % DiskFile.PAGE_LENGTH;
+        FileContent content = getContent(name);
+        int length = (int) Math.max(0, Math.min(DiskFile.PAGE_LENGTH, content.getSize() - pageOffset));
+        ByteBuffer oldPage = ByteBuffer.allocate(length);
+        ByteBuffer page = ByteBuffer.allocate(length);
+        image.files.getOrDefault(name, new FileContent()).read(oldPage, pageOffset, false);
+        content.read(page, pageOffset, false);
+        for (int bitIndex = 0; bitIndex < length * Byte.SIZE; bitIndex++) {
+            int offset = bitIndex / Byte.SIZE;
+            if (((oldPage.get(offset) ^ page.get(offset)) & (1 << (bitIndex % Byte.SIZE))) != 0) {
+                content.flipBit(pageOffset + offset, bitIndex % Byte.SIZE);
+            }
+        }
     }
 
     /** Deletes all files. Open handles remain usable. */

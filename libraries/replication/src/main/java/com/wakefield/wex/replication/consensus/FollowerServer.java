@@ -161,9 +161,8 @@ public final class FollowerServer {
             SubscribeJournalDecoder subscription = frame.decode(new SubscribeJournalDecoder());
             LogStream started =
                     startStream(replica.getJournalLog(), subscription.position(), replica::getSavedPosition);
-            if (subscription.seenEpoch() == 0) {
-                started.markPositionUnverified();
-            } else {
+            started.markPositionUnverified();
+            if (subscription.seenEpoch() != 0) {
                 replica.verifyObservedEntry(new SavedEntry(
                         subscription.seenEpoch(),
                         subscription.position(),

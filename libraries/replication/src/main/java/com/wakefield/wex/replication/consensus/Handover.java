@@ -13,6 +13,7 @@ import com.wakefield.wex.transport.liveness.Move;
 import com.wakefield.wex.transport.liveness.MoveLog;
 import com.wakefield.wex.transport.liveness.Timeouts;
 import com.wakefield.wex.transport.metrics.MetricSink;
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -118,9 +119,26 @@ final class Handover {
         }
     }
 
+    /** Call this at each heartbeat. Hands over if this replica's disk sets the pace, and a backup's keeps up. */
+    void startIfDiskIsBehind() {
+        if (!state.isPrimary() || requested || !storage.isDiskBehind()) {
+            return;
+        }
+        List<Integer> indexes = peerSet.getPeers().stream()
+                .filter(peer -> canSucceed(peer)
+                        && peer.hasRole(ReplicaRole.BACKUP)
+                        && peer.getStatus().hasDiskHeadroom())
+                .map(Peer::getIndex)
+                .toList();
+        if (!indexes.isEmpty() && moveBackoff.tryStartAttempt(loop.getNowNs())) {
+            start(indexes::contains, new Move(Move.Reason.SLOW, "its disk writes more slowly than its logs grow"));
+        }
+    }
+
     /** Takes the successor's sync out of the time without a primary. */
     void onNotice(Peer sender) {
         if (sender.isPrimaryOf(state.getEpoch()) && !state.isRecovering()) {
+            deadlineNs = loop.getNowNs() + SECONDS.toNanos(TIMEOUT_SECONDS);
             state.storeEpoch(state.getEpoch() + 1);
         }
     }
@@ -129,6 +147,9 @@ final class Handover {
     int poll(long nowNs) {
         requested &= state.isPrimary();
         if (!requested) {
+            if (nowNs >= deadlineNs) {
+                state.revertStoredEpoch();
+            }
             return 0;
         }
         if (probePosition == 0) {

@@ -33,14 +33,15 @@ final class LogMaintainer {
                 .<RepairSource>map(peer -> () -> peer.isAlive(loop.getNowNs()) ? peer.getConnection() : null)
                 .toList();
         Worker archiveWorker = loop.createWorker("archiver");
+        Worker monitorWorker = loop.createWorker("segment-monitor");
         OutputLog outputLog = storage.getOutputLog();
         journalRepairer = new LogRepairer(
                 loop,
                 storage.getJournal(),
                 sources,
                 () -> Math.min(savedPosition.getAsLong(), storage.getSyncer().getStoredPosition()),
-                archiveWorker);
-        outputRepairer = new LogRepairer(loop, outputLog, sources, outputLog::getWrittenPosition, archiveWorker);
+                monitorWorker);
+        outputRepairer = new LogRepairer(loop, outputLog, sources, outputLog::getWrittenPosition, monitorWorker);
         Worker compressionWorker = loop.createWorker("compressor");
         journalCompressor = new SegmentCompressor(storage.getJournal(), compressionWorker, archiveWorker);
         outputCompressor = new SegmentCompressor(outputLog, compressionWorker, archiveWorker);

@@ -162,9 +162,9 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
                 && epoch == state.getEpoch();
     }
 
-    /** Returns whether the journal and the output log exist from the start of the day, without known damage. */
+    /** Returns whether the journal and the output log are readable from the start of the day, without known damage. */
     public boolean hasHistory() {
-        return protocol.getLogMaintainer().hasHistory();
+        return protocol.hasHistory();
     }
 
     /** Like {@link #hasHistory}, and this process has read all that precedes its snapshot. */
@@ -173,15 +173,11 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
     }
 
     /**
-     * Returns whether this replica serves, and either it or both peers have the day's history. So a replica whose peers
-     * are both ready never has the only copy of a record.
+     * Returns whether this replica serves and is a full copy. A peer's history does not count: it may have damage that
+     * only fetching it reveals.
      */
     public boolean isReady() {
-        return servingRole != ReplicaRole.RECOVERING
-                && (hasHistory()
-                        || peerSet.getPeers().stream()
-                                .allMatch(peer -> peer.isAlive(loop.getNowNs())
-                                        && peer.getStatus().hasHistory()));
+        return servingRole != ReplicaRole.RECOVERING && hasHistory();
     }
 
     public S getStateMachine() {
@@ -265,7 +261,7 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
         new ReplicaMetrics(state, peerSet, storage).collectMetrics(sink, loop.getNowNs());
         sink.addGauge(
                 "has_history",
-                "1 if both logs exist from the start of the day, without known damage.",
+                "1 if both logs are readable from the start of the day, without known damage.",
                 hasHistory() ? 1 : 0);
         protocol.getHandover().collectMetrics(sink);
     }

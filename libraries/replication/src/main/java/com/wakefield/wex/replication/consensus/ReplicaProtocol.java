@@ -141,6 +141,11 @@ final class ReplicaProtocol implements PeerSet.Handler {
         return logMaintainer;
     }
 
+    /** A recovering replica has yet to learn what it lacks. */
+    boolean hasHistory() {
+        return !state.isRecovering() && logMaintainer.hasHistory();
+    }
+
     boolean isCurrentBackup(long nowNs) {
         return backupRole.isCurrent(nowNs);
     }
@@ -268,7 +273,8 @@ final class ReplicaProtocol implements PeerSet.Handler {
                 .recordedSavedPosition(storage.getRecordedSavedPosition())
                 .journalLost(Booleans.encode(state.hasLostJournal()))
                 .journalOutdated(Booleans.encode(state.hasOutdatedJournal()))
-                .hasHistory(Booleans.encode(logMaintainer.hasHistory()))
+                .hasHistory(Booleans.encode(hasHistory()))
+                .hasDiskHeadroom(Booleans.encode(storage.hasDiskHeadroom()))
                 .putHistoryIds(
                         storage.getHistoryChain().getLastId(), state.getVotedHistoryId(), state.getParentHistoryId())
                 .priority(computeAnnouncedPriority())
@@ -367,6 +373,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
             primaryRole.checkBackups(loop.getNowNs());
         }
         handover.checkHealth();
+        handover.startIfDiskIsBehind();
         divergenceDetector.check(loop.getNowNs());
         peerSet.broadcastStatus();
     }

@@ -236,6 +236,14 @@ public final class ReplicaState implements AutoCloseable {
         }
     }
 
+    /** Undoes a {@link #storeEpoch} that was not adopted, and so is no vote. The next process would announce it. */
+    void revertStoredEpoch() {
+        if (fileEpoch > epoch) {
+            fileEpoch = epoch;
+            store();
+        }
+    }
+
     /**
      * Returns whether the file has the epoch and the generations. A vote, also a candidate's own, must wait for that.
      */

@@ -45,7 +45,11 @@ final class TruncationGuard {
      * blocks.
      */
     void prepareTruncation(Peer primary, long position) {
-        long savedPosition = storage.getKnownSavedPosition();
+        boolean isStale = storage.mayHaveStaleTail()
+                && !storage.getSyncer()
+                        .getSyncedEnd()
+                        .isAfter(primary.getStatus().journalEnd());
+        long savedPosition = isStale ? storage.getApplier().getPosition() : storage.getKnownSavedPosition();
         if (position < savedPosition) {
             throw createDisagreement(
                     primary, "lacks the saved entries from position " + position + " to " + savedPosition);

@@ -99,9 +99,9 @@ public abstract class CachedLog implements AutoCloseable {
                 .anyMatch(position -> position < limitPosition && position + sizes.segmentLength() > startPosition);
     }
 
-    /** Returns whether a segment that starts before {@code position} has no file. This blocks on the archive. */
-    public final boolean hasMissingSegment(long position) {
-        return directory.hasMissingSegment(position);
+    /** See {@link SegmentDirectory#hasMissingSegment}. This blocks on the archive. */
+    public final boolean hasMissingSegment(long position, int sampleNumber) {
+        return directory.hasMissingSegment(position, sampleNumber);
     }
 
     /** Throws a {@link DataDeletedException} if the current segment has been deleted or replaced. This blocks. */

@@ -68,6 +68,7 @@ public final class Journal extends CachedLog {
             readError = Optional.of(ReadError.classifyError(e, getDirectory(), index.getEndPosition()));
         }
         resetEndPosition(index.getEndPosition());
+        publishEpochs();
         rewriteEntries(durablePosition);
         // After damage, the end can be in a compressed segment. Decompressing it must not wait for the first append.
         if (getDirectory().mayBeCompressed(getEndPosition())) {
@@ -124,6 +125,11 @@ public final class Journal extends CachedLog {
     /** Returns whether unwritten entries fill half of the ring buffer. */
     public boolean isBacklogHalfFull() {
         return getEndPosition() - getWrittenPosition() > maxBacklog / 2;
+    }
+
+    /** Returns the unwritten length as a fraction of that at which {@link #isBacklogHalfFull} slows down a primary. */
+    public double getBacklogRatio() {
+        return 2.0 * (getEndPosition() - getWrittenPosition()) / maxBacklog;
     }
 
     /** Returns the timestamp of the last entry, or 0 if that precedes the snapshot. */
@@ -216,6 +222,7 @@ public final class Journal extends CachedLog {
         }
         writer.resetPositions(position, position);
         index.removeFrom(removed.getRecord(0));
+        publishEpochs();
         getDirectory().truncate(position);
         resetEndPosition(position);
     }
@@ -227,6 +234,7 @@ public final class Journal extends CachedLog {
     public void skipTo(JournalIndex laterIndex) {
         writer.resetPositions(laterIndex.getEndPosition(), laterIndex.getEndPosition());
         index = laterIndex;
+        publishEpochs();
         resetEndPosition(index.getEndPosition());
         preallocator.onAppended(getEndPosition());
     }
@@ -257,10 +265,18 @@ public final class Journal extends CachedLog {
         }
     }
 
+    private void publishEpochs() {
+        getDirectory().setEpochs(index.copyEpochs(Long.MAX_VALUE));
+    }
+
     private void store(LogRecord entry) {
         int length = entry.getLength();
+        boolean startsEpoch = entry.getEpoch() != index.getLastEpoch();
         if (!index.add(entry)) {
             throw new ProtocolException("the entry at position " + entry.getPosition() + " follows a different entry");
+        }
+        if (startsEpoch) {
+            publishEpochs();
         }
         lastTimestampNs = entry.getTimestampNs();
         advanceEndPosition(length);

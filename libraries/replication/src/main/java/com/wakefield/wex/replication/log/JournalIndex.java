@@ -3,6 +3,7 @@ package com.wakefield.wex.replication.log;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.history.HistoryChain;
 import com.wakefield.wex.replication.metadata.FormatVersions;
+import com.wakefield.wex.replication.segment.JournalEpochs;
 import com.wakefield.wex.replication.segment.RecordBuffer;
 import com.wakefield.wex.replication.segment.SegmentFiles;
 import java.io.DataInput;
@@ -18,7 +19,7 @@ import java.util.TreeMap;
  * it ends, and its last checksum.
  */
 public final class JournalIndex {
-    public static final int UNKNOWN_CHECKSUM = 0;
+    public static final int UNKNOWN_CHECKSUM = RecordBuffer.UNKNOWN_CHECKSUM;
 
     private final TreeMap<Long, Long> startPositionsByEpoch = new TreeMap<>();
     private final Map<Long, Integer> firstChecksumsByEpoch = new HashMap<>();
@@ -63,8 +64,7 @@ public final class JournalIndex {
 
     /** Returns false if {@code checksum} and that of the first entry of {@code epoch} are both known, and differ. */
     public boolean matchesFirstChecksum(long epoch, int checksum) {
-        int ownChecksum = getFirstChecksum(epoch);
-        return ownChecksum == checksum || ownChecksum == UNKNOWN_CHECKSUM || checksum == UNKNOWN_CHECKSUM;
+        return RecordBuffer.matchesChecksum(getFirstChecksum(epoch), checksum);
     }
 
     /** Reads the first checksums that a snapshot of version 1 lacks from {@code files}, where they are intact. */
@@ -75,6 +75,21 @@ public final class JournalIndex {
                 firstChecksumsByEpoch.put(epoch, entries.getRecord(0).getChecksum());
             }
         });
+    }
+
+    /** Returns the present epochs, for readers on any thread. */
+    public JournalEpochs copyEpochs() {
+        return copyEpochs(endPosition);
+    }
+
+    /** Like {@link #copyEpochs()}, with the last epoch lasting until {@code limitPosition}. */
+    JournalEpochs copyEpochs(long limitPosition) {
+        return new JournalEpochs(
+                startPositionsByEpoch.entrySet().stream()
+                        .map(start -> new JournalEpochs.Start(
+                                start.getKey(), start.getValue(), getFirstChecksum(start.getKey())))
+                        .toList(),
+                limitPosition);
     }
 
     public JournalEnd getEnd() {

@@ -31,6 +31,8 @@ public final class LogCursor {
     private final BatchHandler handler;
     private @Nullable RecordBuffer loaded;
     private int loadedLength;
+    private long loadedEndPosition;
+    private int loadedChecksum;
     private long nextLoadNs;
     private long position;
     private long unverifiedPosition;
@@ -111,8 +113,9 @@ public final class LogCursor {
         RecordBuffer destination = loaded;
         nextLoadNs = Long.MAX_VALUE;
         boolean isUnverified = startPosition == unverifiedPosition;
+        int previousChecksum = startPosition == loadedEndPosition ? loadedChecksum : RecordBuffer.UNKNOWN_CHECKSUM;
         Function<SegmentFiles, Integer> task = files -> {
-            int length = destination.load(files, startPosition, limitPosition);
+            int length = destination.loadChained(files, startPosition, limitPosition, previousChecksum);
             return length == 0 && isUnverified && destination.isInsideRecord(files, startPosition, limitPosition)
                     ? MISALIGNED
                     : length;
@@ -123,9 +126,12 @@ public final class LogCursor {
     private void onLoaded(int length) {
         loadedLength = Math.max(0, length);
         nextLoadNs = 0;
-        if (length == MISALIGNED) {
+        if (length > 0) {
+            loadedEndPosition = position + length;
+            loadedChecksum = requireNonNull(loaded).getLastChecksum(length);
+        } else if (length == MISALIGNED) {
             misaligned = true;
-        } else if (length <= 0) {
+        } else {
             log.reportDamage(
                     position, length == READ_ERROR && log.getDirectory().mayBeCompressed(position));
             nextLoadNs = loop.getNowNs() + DAMAGE_RETRY_DELAY_NS;

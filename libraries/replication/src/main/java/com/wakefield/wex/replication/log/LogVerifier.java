@@ -3,6 +3,7 @@ package com.wakefield.wex.replication.log;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.replication.metadata.ValueFile;
+import com.wakefield.wex.replication.segment.JournalEpochs;
 import com.wakefield.wex.replication.segment.LogSizes;
 import com.wakefield.wex.replication.segment.RecordBuffer;
 import com.wakefield.wex.replication.segment.SegmentDirectory;
@@ -58,9 +59,15 @@ public final class LogVerifier {
 
     /** Verifies checksums and their chain, and passes each entry that starts before {@code limitPosition} on. */
     public static Result verifyJournal(Disk disk, LogSizes sizes, long limitPosition, Consumer<LogRecord> consumer) {
+        return verifyJournal(disk, sizes, JournalEpochs.UNKNOWN, limitPosition, consumer);
+    }
+
+    /** Also ends before an entry that disagrees with {@code epochs}. The chain breaks only after such an entry. */
+    public static Result verifyJournal(
+            Disk disk, LogSizes sizes, JournalEpochs epochs, long limitPosition, Consumer<LogRecord> consumer) {
         long expectedPosition = findExpectedJournalEnd(disk, sizes);
         long entryCount = 0;
-        try (JournalReader reader = new JournalReader(disk, sizes)) {
+        try (JournalReader reader = new JournalReader(new SegmentFiles(disk, sizes, epochs), new JournalIndex())) {
             for (LogRecord entry = reader.readEntry();
                     entry != null && entry.getPosition() < limitPosition;
                     entry = reader.readEntry()) {

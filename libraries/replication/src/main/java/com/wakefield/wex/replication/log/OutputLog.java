@@ -101,6 +101,11 @@ public final class OutputLog extends CachedLog implements OutputAppender {
         return getEndPosition() - getWrittenPosition() > fullBacklog;
     }
 
+    /** Returns the unwritten length as a fraction of that at which {@link #isBacklogFull} holds. */
+    public double getBacklogRatio() {
+        return (double) (getEndPosition() - getWrittenPosition()) / fullBacklog;
+    }
+
     /** Returns whether the backlog is full, and one write has taken longer than any may be postponed. */
     public boolean isStalled(long nowNs) {
         return isBacklogFull() && writing && nowNs - lastWriteNs > MAX_WRITE_DELAY_NS;

@@ -1,7 +1,6 @@
 package com.wakefield.wex.replication.recovery;
 
 import com.wakefield.wex.protocol.LogRecord;
-import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.protocol.history.History;
 import com.wakefield.wex.replication.SavedEntry;
 import com.wakefield.wex.replication.consensus.ReplicaState;
@@ -70,7 +69,7 @@ public record JournalSummary(
                         evidence.savedPositions.add(header.journalIndex().getEndPosition()));
         long reachedPosition = JournalSyncer.readSyncedEnd(disk).position();
         Optional<String> readError = Optional.empty();
-        SegmentFiles files = new SegmentFiles(disk, LogKind.JOURNAL, sizes);
+        SegmentFiles files = new SegmentFiles(disk, sizes, SnapshotStore.readEpochs(disk));
         try (JournalReader reader = new JournalReader(files, index)) {
             reachedPosition = LogVerifier.findExpectedJournalEnd(disk, sizes);
             evidence.addSkippedEpochs(files, index);

@@ -60,7 +60,9 @@ public final class StorageVerifier {
             }
         }
         findings.add(describeLog(
-                "journal", LogVerifier.verifyJournal(disk, sizes, Long.MAX_VALUE, entry -> {}), journalPosition));
+                "journal",
+                LogVerifier.verifyJournal(disk, sizes, SnapshotStore.readEpochs(disk), Long.MAX_VALUE, entry -> {}),
+                journalPosition));
         findings.add(describeLog("output log", LogVerifier.verifyOutputLog(disk, sizes), outputPosition));
         return findings;
     }

@@ -1,7 +1,6 @@
 package com.wakefield.wex.replication.repair;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ProtocolException;
@@ -23,16 +22,16 @@ import com.wakefield.wex.transport.Worker;
 import com.wakefield.wex.transport.node.BackgroundFailures;
 import com.wakefield.wex.transport.node.BackgroundFailures.Job;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Replaces missing or damaged records of one log with a peer's, which are identical. It verifies everything before the
- * snapshot that the replica started from, and again when a segment has been deleted. It also repairs what readers
- * report, and then verifies the log again, because a reader may have met only a part of the damage. Backfilling the
- * history of an empty disk is the case where every record is missing.
+ * snapshot that the replica started from, and the whole log when a reader, a peer's request or the
+ * {@link SegmentMonitor} has met damage, which may be only a part of it. Backfilling the history of an empty disk is
+ * the case where every record is missing.
  *
  * <p>A start first skips the compressed segments, which were verified when they were written, and <i>scrubs</i> them
  * last.
@@ -44,9 +43,9 @@ public final class LogRepairer {
     /** Limits verification and backfill to 32 MiB/s. */
     private static final long SURGE_BATCH_INTERVAL_NS = MILLISECONDS.toNanos(4);
 
-    private static final long LISTING_INTERVAL_NS = SECONDS.toNanos(5);
-
     private static final long NO_REQUEST = -1;
+    private static final long NO_DAMAGE = Long.MAX_VALUE;
+    private static final int DAMAGED = -1;
     private static final long DISK_ACCESS_PENDING = Long.MAX_VALUE;
 
     private final EventLoop loop;
@@ -55,11 +54,14 @@ public final class LogRepairer {
     private final LongSupplier finalPosition;
     private final SegmentFetcher fetcher;
     private final Worker worker;
-    private final Worker listingWorker;
+    private final SegmentMonitor monitor;
     private final RecordBuffer batch = new RecordBuffer(RecordBuffer.BATCH_LENGTH);
     private final BufferPool<RecordBuffer> responseBuffers =
             new BufferPool<>(() -> new RecordBuffer(RecordBuffer.BATCH_LENGTH));
     private long verifiedPosition;
+    private int verifiedChecksum;
+    private long maxVerifiedPosition;
+    private long firstDamagedPosition = NO_DAMAGE;
     private long syncedPosition;
 
     private long requestedPosition = NO_REQUEST;
@@ -68,21 +70,22 @@ public final class LogRepairer {
     private long repairedEndPosition = -1;
     private long requiredPosition;
     private long failedSyncEndPosition;
-    private long nextListingNs;
     private long scrubPosition;
+    private int scrubChecksum;
     private long scrubEndPosition;
     private boolean hasSkippedPrefix;
     private int peerIndex;
+    private int readerRequestCount;
 
     /** {@code finalPosition} gives the end of the records that are on disk and can never change. */
     public LogRepairer(
-            EventLoop loop, CachedLog log, List<RepairSource> peers, LongSupplier finalPosition, Worker listingWorker) {
-        this.listingWorker = listingWorker;
+            EventLoop loop, CachedLog log, List<RepairSource> peers, LongSupplier finalPosition, Worker monitorWorker) {
         this.loop = loop;
         this.log = log;
         this.peers = peers;
         this.finalPosition = finalPosition;
         this.fetcher = new SegmentFetcher(loop, log, peers);
+        this.monitor = new SegmentMonitor(log, monitorWorker, this::onMissingSegment);
         this.worker = loop.createWorker("repair-sync");
     }
 
@@ -91,16 +94,14 @@ public final class LogRepairer {
         return isCompleteUpTo(position) && scrubPosition >= scrubEndPosition;
     }
 
-    /** Returns whether the log is durable from its start up to {@code position}, without known damage. */
+    /** Returns whether the log is durable and readable from its start up to {@code position}, without known damage. */
     public boolean isCompleteUpTo(long position) {
-        return syncedPosition >= Math.max(position, requiredPosition);
+        return isRepairedUpTo(position) && monitor.isReadable();
     }
 
-    /** Returns the end of the immutable records that await no verification, for the limit given to {@link #poll}. */
-    public long getIntactPosition(long limitPosition) {
-        return verifiedPosition < Math.max(limitPosition, requiredPosition)
-                ? verifiedPosition
-                : finalPosition.getAsLong();
+    /** Returns the end of the immutable records that await no backfill up to {@code restoredPosition}. */
+    public long getIntactPosition(long restoredPosition) {
+        return maxVerifiedPosition < restoredPosition ? maxVerifiedPosition : finalPosition.getAsLong();
     }
 
     /**
@@ -112,6 +113,9 @@ public final class LogRepairer {
     public void poll(long nowNs, long restoredPosition, boolean surging, boolean paused, boolean catchingUp) {
         long minIntervalNs = surging ? SURGE_BATCH_INTERVAL_NS : 0;
         fetcher.poll(nowNs, minIntervalNs);
+        if (hasSkippedPrefix && isRepairedUpTo(restoredPosition)) {
+            monitor.poll(nowNs, finalPosition.getAsLong());
+        }
         if (nowNs < nextStepNs) {
             return;
         }
@@ -119,14 +123,23 @@ public final class LogRepairer {
         if (requestedPosition != NO_REQUEST) {
             selectOtherPeer();
         }
-        long limitPosition = Math.max(restoredPosition, requiredPosition);
-        long damagedPosition = log.takeDamagedPosition();
+        // Once each peer has been asked, a reader's damage that none can repair must not starve the other steps.
+        long damagedPosition = readerRequestCount < peers.size() ? log.takeDamagedPosition() : -1;
+        readerRequestCount = damagedPosition < 0 ? 0 : readerRequestCount + 1;
         if (log.getKind() == LogKind.JOURNAL
                 && damagedPosition >= finalPosition.getAsLong()
                 && !log.mayLastDamageBeTransient()) {
             // Perhaps no peer has this entry, and a primary that cannot send it can save nothing after it.
             throw Journal.createDamageException(damagedPosition);
         }
+        if (damagedPosition >= 0) {
+            recordDamage(damagedPosition);
+        }
+        if (firstDamagedPosition != NO_DAMAGE) {
+            requireVerification(firstDamagedPosition);
+            firstDamagedPosition = NO_DAMAGE;
+        }
+        long limitPosition = Math.max(restoredPosition, requiredPosition);
         boolean mayVerify = nowNs - lastVerificationNs >= minIntervalNs;
         if (damagedPosition >= 0) {
             requestRecords(damagedPosition);
@@ -140,8 +153,6 @@ public final class LogRepairer {
             syncRange(syncedPosition, verifiedPosition);
         } else if (scrubPosition < scrubEndPosition && mayVerify && !catchingUp) {
             scrubBatch(scrubPosition, scrubEndPosition);
-        } else if (nowNs >= nextListingNs) {
-            listSegments(finalPosition.getAsLong());
         }
     }
 
@@ -152,9 +163,18 @@ public final class LogRepairer {
             throw new ProtocolException("position " + position + " is negative");
         }
         RecordBuffer records = responseBuffers.acquireBuffer();
-        log.readFiles(files -> records.load(files, position, limitPosition), 0, length -> {
+        Function<SegmentFiles, Integer> task = files -> {
+            int length = records.load(files, position, limitPosition);
+            boolean isDamaged =
+                    length == 0 && position < limitPosition && !records.isInsideRecord(files, position, limitPosition);
+            return isDamaged ? DAMAGED : length;
+        };
+        log.readFiles(task, DAMAGED, length -> {
+            if (length == DAMAGED) {
+                recordDamage(position);
+            }
             connection
-                    .append(new RepairResponseEncoder(), records.getBuffer(), 0, length)
+                    .append(new RepairResponseEncoder(), records.getBuffer(), 0, Math.max(0, length))
                     .position(position)
                     .log(log.getKind());
             responseBuffers.releaseBuffer(records);
@@ -176,8 +196,15 @@ public final class LogRepairer {
         }
         int length = Math.min(frame.getPayloadLength(response), RecordBuffer.BATCH_LENGTH);
         batch.getBuffer().putBytes(0, frame.getBuffer(), frame.getPayloadOffset(response), length);
-        int validLength = limitToSegment(position, batch.getValidLength(0, length, position));
+        int intactLength = batch.getValidLength(
+                0, length, position, log.getPacedDirectory().getEpochs());
+        int previousChecksum = position == verifiedPosition ? verifiedChecksum : RecordBuffer.UNKNOWN_CHECKSUM;
+        int validLength = limitToSegment(position, batch.getChainedLength(intactLength, previousChecksum));
         if (validLength == 0) {
+            if (scrubPosition < scrubEndPosition) {
+                // The position derives from the index of a skipped segment, which may be of another history.
+                recordDamage(0);
+            }
             selectOtherPeer();
             nextStepNs = loop.getNowNs() + RETRY_DELAY_NS;
             return;
@@ -216,7 +243,7 @@ public final class LogRepairer {
         boolean maySkip = requiredPosition == 0;
         log.readFiles(unused -> maySkip ? files.findPrefix(limitPosition).recordPosition() : 0L, 0L, position -> {
             nextStepNs = 0;
-            verifiedPosition = position;
+            setVerifiedPosition(position, RecordBuffer.UNKNOWN_CHECKSUM);
             syncedPosition = position;
             scrubEndPosition = position;
         });
@@ -224,22 +251,46 @@ public final class LogRepairer {
 
     private void scrubBatch(long position, long limitPosition) {
         nextStepNs = DISK_ACCESS_PENDING;
-        log.readFiles(files -> batch.load(files, position, limitPosition), 0, length -> {
+        int previousChecksum = scrubChecksum;
+        log.readFiles(files -> batch.loadChained(files, position, limitPosition, previousChecksum), 0, length -> {
             nextStepNs = 0;
             lastVerificationNs = loop.getNowNs();
-            scrubPosition += length;
             if (length == 0) {
-                restartVerification(position);
-            } else if (scrubPosition == limitPosition) {
+                restartVerification(position, previousChecksum);
+                return;
+            }
+            scrubPosition += length;
+            scrubChecksum = batch.getLastChecksum(length);
+            if (scrubPosition == limitPosition) {
                 LOG.info("{} log is intact in its compressed segments", log.getKind());
             }
         });
     }
 
-    private void restartVerification(long position) {
+    private boolean isRepairedUpTo(long position) {
+        return syncedPosition >= Math.max(position, requiredPosition) && firstDamagedPosition == NO_DAMAGE;
+    }
+
+    private void setVerifiedPosition(long position, int lastChecksum) {
         verifiedPosition = position;
+        verifiedChecksum = lastChecksum;
+        maxVerifiedPosition = Math.max(maxVerifiedPosition, position);
+    }
+
+    private void restartVerification(long position, int previousChecksum) {
+        setVerifiedPosition(position, previousChecksum);
         syncedPosition = position;
         scrubEndPosition = 0;
+    }
+
+    /** Leaves the verification to the next step, because one that is under way would continue from its old position. */
+    private void recordDamage(long position) {
+        firstDamagedPosition = Math.min(firstDamagedPosition, position);
+    }
+
+    private void onMissingSegment() {
+        LOG.error("a segment of the {} log has been deleted or damaged; verifying the whole log", log.getKind());
+        recordDamage(0);
     }
 
     /**
@@ -248,32 +299,18 @@ public final class LogRepairer {
     private void requireVerification(long damagedPosition) {
         requiredPosition = finalPosition.getAsLong();
         if (damagedPosition < verifiedPosition) {
-            restartVerification(0);
+            restartVerification(0, RecordBuffer.UNKNOWN_CHECKSUM);
         }
-    }
-
-    private void listSegments(long endPosition) {
-        nextListingNs = Long.MAX_VALUE;
-        Runnable scheduleListing = () -> nextListingNs = loop.getNowNs() + LISTING_INTERVAL_NS;
-        Consumer<Boolean> onListed = hasMissingSegment -> {
-            scheduleListing.run();
-            // A step that is under way would continue from its old position. The next listing follows it.
-            if (hasMissingSegment && nextStepNs != DISK_ACCESS_PENDING) {
-                LOG.error("a segment of the {} log has been deleted; verifying the whole log", log.getKind());
-                requireVerification(0);
-            }
-        };
-        log.getFailures()
-                .submit(Job.READ, listingWorker, () -> log.hasMissingSegment(endPosition), onListed, scheduleListing);
     }
 
     private void verifyBatch(long position, long limitPosition) {
         nextStepNs = DISK_ACCESS_PENDING;
         boolean needsRewrite = position < failedSyncEndPosition;
-        log.readFiles(files -> loadBatch(files, position, limitPosition, needsRewrite), 0, length -> {
+        int previousChecksum = verifiedChecksum;
+        log.readFiles(files -> loadBatch(files, position, limitPosition, previousChecksum, needsRewrite), 0, length -> {
             nextStepNs = 0;
-            verifiedPosition += length;
             if (length > 0) {
+                setVerifiedPosition(position + length, batch.getLastChecksum(length));
                 lastVerificationNs = loop.getNowNs();
             } else if (!fetcher.tryStartRun(position, limitPosition)) {
                 requestRecords(position);
@@ -284,12 +321,13 @@ public final class LogRepairer {
     /**
      * Linux may keep the pages that a failed sync has not written readable, and writes them only if they are modified.
      */
-    private int loadBatch(SegmentFiles files, long position, long limitPosition, boolean needsRewrite) {
+    private int loadBatch(
+            SegmentFiles files, long position, long limitPosition, int previousChecksum, boolean needsRewrite) {
         if (position == 0) {
             // The open file may have been deleted.
             files.close();
         }
-        int length = batch.load(files, position, limitPosition);
+        int length = batch.loadChained(files, position, limitPosition, previousChecksum);
         if (needsRewrite && length > 0 && log.hasRawFile(position, position + length)) {
             batch.store(files, 0, length);
         }
@@ -321,7 +359,7 @@ public final class LogRepairer {
 
     /** A failed write or sync can have lost repaired records that were already verified. */
     private void retryLater() {
-        verifiedPosition = syncedPosition;
+        setVerifiedPosition(syncedPosition, RecordBuffer.UNKNOWN_CHECKSUM);
         nextStepNs = loop.getNowNs() + BackgroundFailures.RETRY_DELAY_NS;
     }
 

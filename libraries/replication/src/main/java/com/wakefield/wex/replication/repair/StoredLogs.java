@@ -3,6 +3,7 @@ package com.wakefield.wex.replication.repair;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.replication.log.JournalCopier;
 import com.wakefield.wex.replication.log.JournalIndex;
+import com.wakefield.wex.replication.segment.JournalEpochs;
 import com.wakefield.wex.replication.segment.LogSizes;
 import com.wakefield.wex.replication.segment.RecordBuffer;
 import com.wakefield.wex.replication.segment.SegmentDirectory;
@@ -33,8 +34,9 @@ public final class StoredLogs {
                                 disk,
                                 LogKind.JOURNAL,
                                 sizes,
+                                header.journalIndex().copyEpochs(),
                                 header.journalIndex().getEndPosition())
-                        && hasRecords(disk, LogKind.OUTPUT, sizes, header.outputPosition()))
+                        && hasRecords(disk, LogKind.OUTPUT, sizes, JournalEpochs.UNKNOWN, header.outputPosition()))
                 .findFirst();
     }
 
@@ -50,8 +52,14 @@ public final class StoredLogs {
             throw new IllegalStateException(target + " needs " + tailLength + " free bytes for a copy of the journal");
         }
         if (snapshot.isPresent()) {
-            copyLog(source, target, LogKind.JOURNAL, sizes, index.getEndPosition());
-            copyLog(source, target, LogKind.OUTPUT, sizes, snapshot.get().outputPosition());
+            copyLog(source, target, LogKind.JOURNAL, sizes, index.copyEpochs(), index.getEndPosition());
+            copyLog(
+                    source,
+                    target,
+                    LogKind.OUTPUT,
+                    sizes,
+                    JournalEpochs.UNKNOWN,
+                    snapshot.get().outputPosition());
             String name = SnapshotStore.getFileName(index.getEndPosition());
             if (!source.tryLink(name, target)) {
                 copyFile(source, target, name);
@@ -63,9 +71,11 @@ public final class StoredLogs {
         target.syncDirectory();
     }
 
-    private static boolean hasRecords(Disk disk, LogKind kind, LogSizes sizes, long endPosition) {
+    private static boolean hasRecords(Disk disk, LogKind kind, LogSizes sizes, JournalEpochs epochs, long endPosition) {
+        SegmentDirectory directory = new SegmentDirectory(disk, kind, sizes);
+        directory.setEpochs(epochs);
         RecordBuffer records = new RecordBuffer(RecordBuffer.BATCH_LENGTH);
-        try (SegmentFiles files = new SegmentFiles(disk, kind, sizes)) {
+        try (SegmentFiles files = new SegmentFiles(directory)) {
             long position = findCompressedPrefix(disk, kind, sizes, endPosition).recordPosition();
             int length;
             do {
@@ -84,7 +94,8 @@ public final class StoredLogs {
         return new CompressedFiles(new SegmentDirectory(disk, kind, sizes)).findPrefix(endPosition);
     }
 
-    private static void copyLog(DiskTree source, DiskTree target, LogKind kind, LogSizes sizes, long endPosition) {
+    private static void copyLog(
+            DiskTree source, DiskTree target, LogKind kind, LogSizes sizes, JournalEpochs epochs, long endPosition) {
         SegmentDirectory directory = new SegmentDirectory(source, kind, sizes);
         long prefixPosition =
                 findCompressedPrefix(source, kind, sizes, endPosition).endPosition();
@@ -102,7 +113,7 @@ public final class StoredLogs {
             targetFiles.sync(prefixPosition, endPosition);
         }
         // A record that only the compressed form of a raw segment has is not among the copied bytes.
-        if (!hasRecords(target, kind, sizes, endPosition)) {
+        if (!hasRecords(target, kind, sizes, epochs, endPosition)) {
             throw new IllegalStateException("the " + kind + " log in " + source
                     + " has a damaged raw segment beside its" + " compressed form; move that raw file away");
         }

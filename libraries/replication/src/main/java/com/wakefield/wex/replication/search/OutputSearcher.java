@@ -23,7 +23,10 @@ public final class OutputSearcher {
         this.log = log;
     }
 
-    /** Runs {@code search} with paced files, once those have every record so far. Its exception fails the result. */
+    /**
+     * Runs {@code search} with paced files, once those have every record so far. Its exception fails the result, and
+     * requests the repair of the record that it could not read, so that a retry succeeds.
+     */
     public <T> CompletableFuture<T> submit(Function<SegmentFiles, T> search) {
         CompletableFuture<T> result = new CompletableFuture<>();
         startWhenWritten(log.getEndPosition(), search, result);
@@ -38,13 +41,17 @@ public final class OutputSearcher {
         if (worker == null) {
             worker = loop.createWorker("output-search");
         }
+        SegmentFiles files = log.openFiles();
         worker.submit(
                 () -> {
-                    try (SegmentFiles files = log.openFiles()) {
+                    try (files) {
                         return search.apply(files);
                     }
                 },
                 result::complete,
-                result::completeExceptionally);
+                failure -> {
+                    files.findUnreadPosition().ifPresent(log::reportDamage);
+                    result.completeExceptionally(failure);
+                });
     }
 }

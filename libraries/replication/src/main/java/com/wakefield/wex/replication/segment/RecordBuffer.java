@@ -18,6 +18,9 @@ public final class RecordBuffer {
     /** The most bytes of records in one disk read or one message. */
     public static final int BATCH_LENGTH = 128 * 1024;
 
+    /** Stands for a checksum that is not known. Every output record has it as its previous checksum. */
+    public static final int UNKNOWN_CHECKSUM = 0;
+
     private final ByteBuffer byteBuffer;
     private final UnsafeBuffer buffer;
     private final LogRecord record = new LogRecord();
@@ -32,6 +35,11 @@ public final class RecordBuffer {
         this(ByteBuffer.allocate(capacity));
     }
 
+    /** Returns false if both checksums are known, and differ. */
+    public static boolean matchesChecksum(int first, int second) {
+        return first == second || first == UNKNOWN_CHECKSUM || second == UNKNOWN_CHECKSUM;
+    }
+
     public MutableDirectBuffer getBuffer() {
         return buffer;
     }
@@ -43,10 +51,12 @@ public final class RecordBuffer {
 
     /**
      * Reads from {@code position} to offset 0, and returns the length of the valid records up to {@code limitPosition}.
-     * A read error is thrown only if it affects the first record.
+     * They are intact, and agree with the {@link JournalEpochs} of {@code files}. A read error is thrown only if it
+     * affects the first record.
      */
     public int load(SegmentFiles files, long position, long limitPosition) {
         int maxLength = (int) Math.max(0, Math.min(buffer.capacity(), limitPosition - position));
+        files.setUnreadPosition(position);
         int length = readRecords(files, position, maxLength);
         if (length == 0) {
             // The open file may have been compressed and recycled, or replaced by a repaired one.
@@ -56,6 +66,9 @@ public final class RecordBuffer {
         if (length == 0) {
             length = files.readCompressedFirst(position, () -> readRecords(files, position, maxLength));
         }
+        if (length > 0) {
+            files.setUnreadPosition(SegmentFiles.NO_RECORD);
+        }
         // Without a limit, position can be the end of a journal, where a recycled file holds arbitrary payload bytes.
         if (length > 0 && limitPosition != Long.MAX_VALUE) {
             FormatVersions.checkRecord(getRecord(0));
@@ -63,8 +76,13 @@ public final class RecordBuffer {
         return length;
     }
 
+    /** Like {@link #load}, for the records that continue the chain from {@code previousChecksum}. */
+    public int loadChained(SegmentFiles files, long position, long limitPosition, int previousChecksum) {
+        return getChainedLength(load(files, position, limitPosition), previousChecksum);
+    }
+
     /**
-     * Returns whether an intact record starts before {@code position} and ends after it, at or before
+     * Returns whether a valid record starts before {@code position} and ends after it, at or before
      * {@code limitPosition}. This overwrites the buffer.
      */
     public boolean isInsideRecord(SegmentFiles files, long position, long limitPosition) {
@@ -73,7 +91,8 @@ public final class RecordBuffer {
         files.read(byteBuffer.limit((int) (endPosition - startPosition)).position(0), startPosition);
         int readLength = byteBuffer.position();
         for (int offset = 0; startPosition + offset < position; offset++) {
-            if (isValid(offset, readLength - offset, startPosition + offset) && record.getEndPosition() > position) {
+            if (isValid(offset, readLength - offset, startPosition + offset, files.getEpochs())
+                    && record.getEndPosition() > position) {
                 return true;
             }
         }
@@ -88,7 +107,7 @@ public final class RecordBuffer {
         files.read(byteBuffer.limit(2 * LogRecord.MAX_LENGTH).position(0), position);
         int readLength = byteBuffer.position();
         return IntStream.range(0, LogRecord.MAX_LENGTH)
-                .filter(offset -> isValid(offset, readLength - offset, position + offset))
+                .filter(offset -> isValid(offset, readLength - offset, position + offset, files.getEpochs()))
                 .mapToLong(offset -> position + offset)
                 .findFirst();
     }
@@ -102,11 +121,36 @@ public final class RecordBuffer {
 
     /** Returns the length of the longest prefix that consists of intact, consecutive records from {@code position}. */
     public int getValidLength(int offset, int length, long position) {
+        return getValidLength(offset, length, position, JournalEpochs.UNKNOWN);
+    }
+
+    /** Like {@link #getValidLength(int, int, long)}, for the records that agree with {@code epochs}. */
+    public int getValidLength(int offset, int length, long position, JournalEpochs epochs) {
         int validLength = 0;
-        while (isValid(offset + validLength, length - validLength, position + validLength)) {
+        while (isValid(offset + validLength, length - validLength, position + validLength, epochs)) {
             validLength += record.getLength();
         }
         return validLength;
+    }
+
+    /** Returns how many of the first {@code length} bytes are records that continue {@code previousChecksum}. */
+    public int getChainedLength(int length, int previousChecksum) {
+        int offset = 0;
+        for (int checksum = previousChecksum;
+                offset < length && matchesChecksum(checksum, getRecord(offset).getPreviousChecksum());
+                offset += record.getLength()) {
+            checksum = record.getChecksum();
+        }
+        return offset;
+    }
+
+    /** Returns the checksum of the last record in the first {@code length} bytes, which must not be 0. */
+    public int getLastChecksum(int length) {
+        int offset = 0;
+        while (offset + getRecord(offset).getLength() < length) {
+            offset += record.getLength();
+        }
+        return record.getChecksum();
     }
 
     /** Writes the header for the payload that already follows {@code offset}. */
@@ -143,16 +187,16 @@ public final class RecordBuffer {
         try {
             files.read(byteBuffer.limit(maxLength).position(0), position);
         } catch (UncheckedIOException e) {
-            int validLength = getValidLength(0, byteBuffer.position(), position);
+            int validLength = getValidLength(0, byteBuffer.position(), position, files.getEpochs());
             if (validLength == 0) {
                 throw e;
             }
             return validLength;
         }
-        return getValidLength(0, byteBuffer.position(), position);
+        return getValidLength(0, byteBuffer.position(), position, files.getEpochs());
     }
 
-    private boolean isValid(int offset, int availableLength, long position) {
+    private boolean isValid(int offset, int availableLength, long position, JournalEpochs epochs) {
         if (availableLength < LogRecord.HEADER_LENGTH) {
             return false;
         }
@@ -160,7 +204,8 @@ public final class RecordBuffer {
         return length >= LogRecord.HEADER_LENGTH
                 && length <= Math.min(availableLength, LogRecord.MAX_LENGTH)
                 && record.getPosition() == position
-                && record.getChecksum() == computeChecksum(offset, length);
+                && record.getChecksum() == computeChecksum(offset, length)
+                && !epochs.excludesRecord(record);
     }
 
     private int computeChecksum(int offset, int length) {

@@ -1,5 +1,6 @@
 package com.wakefield.wex.replication.segment;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toCollection;
 
 import com.wakefield.wex.protocol.codec.LogKind;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -42,6 +44,7 @@ public final class SegmentDirectory {
     private final AtomicLong compressedEndPosition;
     private final AtomicLong transitionCount;
     private final AtomicLong installedPosition;
+    private final AtomicReference<JournalEpochs> epochs;
     private final BackgroundSyncs backgroundSyncs;
     private final boolean paced;
     private final Object creationLock;
@@ -57,6 +60,7 @@ public final class SegmentDirectory {
         this.compressedEndPosition = new AtomicLong();
         this.transitionCount = new AtomicLong();
         this.installedPosition = new AtomicLong(NO_SEGMENT);
+        this.epochs = new AtomicReference<>(JournalEpochs.UNKNOWN);
         this.backgroundSyncs = new BackgroundSyncs();
         this.paced = false;
         this.creationLock = new Object();
@@ -73,6 +77,7 @@ public final class SegmentDirectory {
         this.compressedEndPosition = directory.compressedEndPosition;
         this.transitionCount = directory.transitionCount;
         this.installedPosition = directory.installedPosition;
+        this.epochs = directory.epochs;
         this.backgroundSyncs = directory.backgroundSyncs;
         this.paced = true;
         this.creationLock = directory.creationLock;
@@ -93,6 +98,15 @@ public final class SegmentDirectory {
 
     public Disk getDisk() {
         return disk;
+    }
+
+    public JournalEpochs getEpochs() {
+        return requireNonNull(epochs.get());
+    }
+
+    /** Makes every reader treat a record that disagrees with {@code newEpochs} as damaged. */
+    public void setEpochs(JournalEpochs newEpochs) {
+        epochs.set(newEpochs);
     }
 
     public CurrentSegment getCurrentSegment() {
@@ -149,14 +163,29 @@ public final class SegmentDirectory {
         return ArchiveLocation.findArchive(disk);
     }
 
-    /** Returns whether a segment that starts before {@code endPosition} exists in no form. */
-    public boolean hasMissingSegment(long endPosition) {
+    /**
+     * Returns whether a segment that starts before {@code endPosition} exists in no form. If any is only in the
+     * archive, this reads the index of one, which {@code sampleNumber} selects, and throws if the archive is
+     * unavailable.
+     */
+    public boolean hasMissingSegment(long endPosition, int sampleNumber) {
         // Listing the forms in the order of their transitions finds a segment that is being moved.
         Set<Long> positions = listRawSegments().boxed().collect(toCollection(HashSet::new));
-        getLocations().forEach(location -> listCompressedSegments(location).forEach(positions::add));
+        listCompressedSegments(disk).forEach(positions::add);
+        List<Long> archivedPositions = LongStream.iterate(
+                        0, position -> position < endPosition, position -> position + segmentLength)
+                .filter(position -> !positions.contains(position))
+                .boxed()
+                .toList();
+        if (archivedPositions.isEmpty()) {
+            return false;
+        }
+        findArchive().ifPresent(archive -> listCompressedSegments(archive).forEach(positions::add));
         ArchiveLocation.requireNoBrokenLink(disk);
-        return LongStream.iterate(0, position -> position < endPosition, position -> position + segmentLength)
-                .anyMatch(position -> !positions.contains(position));
+        try (CompressedSegment sample =
+                openCompressed(archivedPositions.get(sampleNumber % archivedPositions.size()))) {
+            return sample == null || !positions.containsAll(archivedPositions);
+        }
     }
 
     public int getSegmentLength() {

@@ -11,6 +11,7 @@ import com.wakefield.wex.transport.disk.WriteBackException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.OptionalLong;
 import java.util.function.IntSupplier;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * segment is raw, compressed or archived is transparent, even while another thread or process changes that.
  */
 public final class SegmentFiles implements AutoCloseable {
+    static final long NO_RECORD = -1;
     private static final long NO_SEGMENT = -1;
 
     private final SegmentDirectory directory;
@@ -34,15 +36,35 @@ public final class SegmentFiles implements AutoCloseable {
     private long openSegmentPosition = NO_SEGMENT;
     private long transitionCountAtOpen;
     private long linkedSegmentPosition = NO_SEGMENT;
+    private long unreadPosition = NO_RECORD;
 
     /** Opens a log for reading. The replica that owns it may be running. */
     public SegmentFiles(Disk disk, LogKind kind, LogSizes sizes) {
         this(new SegmentDirectory(disk, kind, sizes));
     }
 
+    /** Opens a journal for reading only the entries that agree with {@code epochs}. */
+    public SegmentFiles(Disk disk, LogSizes sizes, JournalEpochs epochs) {
+        this(disk, LogKind.JOURNAL, sizes);
+        directory.setEpochs(epochs);
+    }
+
     public SegmentFiles(SegmentDirectory directory) {
         this.directory = directory;
         this.segmentLength = directory.getSegmentLength();
+    }
+
+    /** Returns the position of the last {@link RecordBuffer#load} from these files, if it found no record or threw. */
+    public OptionalLong findUnreadPosition() {
+        return unreadPosition == NO_RECORD ? OptionalLong.empty() : OptionalLong.of(unreadPosition);
+    }
+
+    void setUnreadPosition(long position) {
+        unreadPosition = position;
+    }
+
+    JournalEpochs getEpochs() {
+        return directory.getEpochs();
     }
 
     /**

@@ -6,6 +6,7 @@ import com.wakefield.wex.replication.StateMachine;
 import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.replication.metadata.DataIdentity;
 import com.wakefield.wex.replication.metadata.FormatVersions;
+import com.wakefield.wex.replication.segment.JournalEpochs;
 import com.wakefield.wex.transport.disk.ChecksummedFiles;
 import com.wakefield.wex.transport.disk.Disk;
 import java.io.DataInput;
@@ -148,6 +149,14 @@ public final class SnapshotStore<S extends StateMachine> {
     /** Returns the headers of the intact snapshots, newest first. */
     public static Stream<Header> readHeaders(Disk disk) {
         return listNewestFirst(disk).stream().flatMap(name -> readHeader(disk, name).stream());
+    }
+
+    /** Returns the epochs of the journal up to the newest intact snapshot. */
+    public static JournalEpochs readEpochs(Disk disk) {
+        return readHeaders(disk)
+                .findFirst()
+                .map(header -> header.journalIndex().copyEpochs())
+                .orElse(JournalEpochs.UNKNOWN);
     }
 
     private static long parsePosition(String name) {

@@ -148,6 +148,14 @@ public final class Storage<S extends StateMachine> implements AutoCloseable {
         return Math.max(savedEndRecord.getPosition(), applier.getPosition());
     }
 
+    /**
+     * Returns whether the journal was synced in a later epoch than it now has. Its last entries may then be truncated
+     * ones that a lost write has left, and the recorded positions are not about them.
+     */
+    public boolean mayHaveStaleTail() {
+        return syncer.getSyncedEnd().lastEpoch() > getJournalEnd().lastEpoch();
+    }
+
     /** Records that the entries up to {@code savedPosition} are saved in {@code epoch}, if that is due. */
     public void recordSavedPosition(long nowNs, long epoch, long savedPosition) {
         if (savedPosition > 0) {
@@ -204,6 +212,16 @@ public final class Storage<S extends StateMachine> implements AutoCloseable {
     /** Returns whether a disk is so far behind that this replica cannot be the primary. */
     public boolean isStalled(long nowNs) {
         return journal.isBacklogFull() || outputLog.isStalled(nowNs) || startRecord.isStalled(nowNs);
+    }
+
+    /** Returns whether the disk would set a primary's pace. */
+    public boolean isDiskBehind() {
+        return journal.isBacklogHalfFull() || outputLog.isBacklogFull();
+    }
+
+    /** Returns whether the disk is less than half way to {@link #isDiskBehind}. */
+    public boolean hasDiskHeadroom() {
+        return Math.max(journal.getBacklogRatio(), outputLog.getBacklogRatio()) < 0.5;
     }
 
     /** Starts the background work that is due. */

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A replica is ready from a snapshot and the journal's tail, and verifies or fetches the older segments behind. */
+/** A replica serves from a snapshot and the journal's tail, and verifies or fetches the older segments behind. */
 class EarlyReadinessTest {
     private static final String COMPRESSED_FILES = ".*zst";
 
@@ -62,11 +62,12 @@ class EarlyReadinessTest {
     }
 
     @Test
-    void shouldBeReadyWithoutTheHistoryOnlyWhileBothPeersHaveIt() {
+    void shouldServeButNotBeReadyWithoutTheHistory() {
         replicaSet.getReplicas().forEach(EarlyReadinessTest::slowDownReads);
         wipeReplica(backup);
-        replicaSet.waitUntil(() -> isReady(backup));
+        replicaSet.waitUntil(backup::isServing);
         assertThat(backup.getReplica().hasHistory()).isFalse();
+        assertThat(isReady(backup)).isFalse();
 
         wipeReplica(otherBackup);
         replicaSet.waitUntil(otherBackup::isServing);
@@ -97,7 +98,8 @@ class EarlyReadinessTest {
     void shouldContinueAtTheOtherPeerWhenOneFailsDuringTheFetch() {
         replicaSet.getReplicas().forEach(EarlyReadinessTest::slowDownReads);
         wipeReplica(backup);
-        replicaSet.waitUntil(() -> isReady(backup));
+        replicaSet.waitUntil(backup::isServing);
+        assertThat(backup.getReplica().hasHistory()).isFalse();
 
         primary.crash();
 

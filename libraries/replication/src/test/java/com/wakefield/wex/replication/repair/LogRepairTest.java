@@ -2,16 +2,23 @@ package com.wakefield.wex.replication.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.replication.TestReplica;
 import com.wakefield.wex.replication.TestReplicaSet;
 import com.wakefield.wex.replication.consensus.Replica;
 import com.wakefield.wex.replication.log.LogCursor;
+import com.wakefield.wex.replication.search.OutputSearcher;
+import com.wakefield.wex.replication.segment.RecordBuffer;
 import com.wakefield.wex.replication.segment.SegmentArchiver;
+import com.wakefield.wex.replication.segment.SegmentFiles;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,6 +82,24 @@ class LogRepairTest {
         replicaSet.getSimulation().runFor(Duration.ofMillis(20));
 
         assertThat(backup.readInputIds(LogKind.JOURNAL)).hasSize(200);
+    }
+
+    @Test
+    void shouldRepairTheRecordAtWhichASearchHasFailed() {
+        backup.getDisk().flipBit(backup.listFiles("output-.*zst").get(0), 700, 0);
+        OutputSearcher searcher = new OutputSearcher(
+                backup.getProcess().getLoop(), backup.getReplica().getOutputLog());
+        Function<SegmentFiles, Integer> search =
+                files -> Objects.checkIndex(0, new RecordBuffer(LogRecord.MAX_LENGTH).load(files, 0, Long.MAX_VALUE));
+
+        CompletableFuture<Integer> firstResult = searcher.submit(search);
+        replicaSet.finishBackgroundWork();
+        CompletableFuture<Integer> secondResult = searcher.submit(search);
+        replicaSet.finishBackgroundWork();
+
+        assertThat(firstResult).isCompletedExceptionally();
+        assertThat(secondResult).isCompletedWithValue(0);
+        replicaSet.assertConvergence();
     }
 
     @Test

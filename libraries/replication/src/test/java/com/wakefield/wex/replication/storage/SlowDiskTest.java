@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.TestReplica;
 import com.wakefield.wex.replication.TestReplicaSet;
+import com.wakefield.wex.replication.consensus.Replica;
 import com.wakefield.wex.testsupport.Simulation;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +22,9 @@ class SlowDiskTest {
     private static final long STALL_NS = SECONDS.toNanos(15);
     private static final long MAX_SAVE_DELAY_NS = MILLISECONDS.toNanos(5);
     private static final int RING_INPUT_COUNT = TestReplicaSet.LOG_SIZES.ringLength() / TestReplicaSet.INPUT_LENGTH;
+
+    private static final int LOAD_INPUT_COUNT = 40_000;
+    private static final int MAX_UNAPPLIED_LENGTH = 100_000;
 
     @AutoClose
     private final TestReplicaSet replicaSet = new TestReplicaSet(1, true, TestReplicaSet.SNAPSHOT_INTERVAL_BYTES);
@@ -81,6 +86,23 @@ class SlowDiskTest {
         assertThat(successor).isNotSameAs(primary);
         assertThat(successor.getReplica().getEpoch()).isEqualTo(firstEpoch + 1);
         assertThat(primary.getFailure()).isNull();
+    }
+
+    @Test
+    void shouldHandOverWhenOnlyThePrimarysDiskIsSlowerThanTheLoad() {
+        int inputCount = sendInputsToSlowDisks(List.of(primary));
+
+        assertThat(inputCount).isGreaterThan(LOAD_INPUT_COUNT * 9 / 10);
+        assertThat(replicaSet.waitForPrimary()).isNotSameAs(primary);
+    }
+
+    @Test
+    void shouldKeepThePrimaryWhenEveryDiskIsSlowerThanTheLoad() {
+        int inputCount = sendInputsToSlowDisks(replicaSet.getReplicas());
+
+        assertThat(inputCount).isLessThan(LOAD_INPUT_COUNT * 3 / 4);
+        assertThat(primary.isPrimary()).isTrue();
+        assertThat(primary.getReplica().getEpoch()).isEqualTo(firstEpoch);
     }
 
     @Test
@@ -148,6 +170,41 @@ class SlowDiskTest {
 
         assertThat(replicaSet.waitForPrimary()).isNotSameAs(primary);
         assertThat(primary.getReplica().getEpoch()).isEqualTo(firstEpoch + 1);
+    }
+
+    @Test
+    void shouldKeepThePrimaryWhenABackupRestartsAfterAFailedHandover() {
+        replicaSet.finishBackgroundWork();
+        primary.getDisk().stallSyncs(SECONDS.toNanos(4));
+        primary.getProcess().execute(primary.getReplica()::startHandover);
+        replicaSet.finishBackgroundWork();
+
+        firstBackup.crash();
+        firstBackup.start();
+
+        replicaSet.assertConvergence();
+        assertThat(primary.isPrimary()).isTrue();
+        assertThat(primary.getReplica().getEpoch()).isEqualTo(firstEpoch);
+    }
+
+    /** Offers 10 MB/s, and returns the number of inputs that a primary with a bounded backlog has admitted. */
+    private int sendInputsToSlowDisks(List<TestReplica> slowReplicas) {
+        replicaSet.finishBackgroundWork();
+        slowReplicas.forEach(replica -> replica.getDisk().setLatencyNs(MILLISECONDS.toNanos(2)));
+        int inputCount = 0;
+        for (int count = 0; count < LOAD_INPUT_COUNT; count++) {
+            for (TestReplica replica : replicaSet.getReplicas()) {
+                Replica<?> current = replica.getReplica();
+                if (replica.isPrimary()
+                        && !current.isDiskBacklogHalfFull()
+                        && current.getEndPosition() - current.getAppliedPosition() < MAX_UNAPPLIED_LENGTH) {
+                    replicaSet.appendInput(current);
+                    inputCount++;
+                }
+            }
+            simulation.runFor(Duration.ofNanos(50_000));
+        }
+        return inputCount;
     }
 
     private void endStall(TestReplica replica) {

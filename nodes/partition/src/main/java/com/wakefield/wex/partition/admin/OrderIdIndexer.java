@@ -35,7 +35,7 @@ public final class OrderIdIndexer {
     private final Timer timer;
     private OrderIdIndex index;
 
-    // Only the worker uses these.
+    // The event loop reads position between steps. Otherwise only the worker uses these.
     private final RecordBuffer records = new RecordBuffer(RecordBuffer.BATCH_LENGTH + ReportBlock.MAX_REPORT_LENGTH);
     private final ReportBlock.Decoder decoder = new ReportBlock.Decoder(ReportBlock.createCodec());
     private final ReportListener keyCollector = this::addKeys;
@@ -77,6 +77,9 @@ public final class OrderIdIndexer {
 
     private void finishStep(StepResult result) {
         index = result.index();
+        if (result.isRecordMissing()) {
+            log.reportDamage(position);
+        }
         timer.schedule(result.isRecordMissing() ? BackgroundFailures.RETRY_DELAY_NS : 0);
     }
 
