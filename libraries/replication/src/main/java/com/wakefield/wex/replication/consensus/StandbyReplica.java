@@ -62,6 +62,9 @@ public final class StandbyReplica<S extends StateMachine> implements Agent, Auto
     private @Nullable JournalFollower follower;
 
     private int lastEntryLength;
+    /** The last entry that an earlier process knew to be saved, until the active site has confirmed it. */
+    private Optional<JournalCursor> unconfirmedEntry;
+
     private int sourceRecoveryNumber;
     private boolean startVerified;
 
@@ -93,6 +96,9 @@ public final class StandbyReplica<S extends StateMachine> implements Agent, Auto
             completeTimeNs = lastEntry
                     .map(LogRecord::getTimestampNs)
                     .orElse(loop.getClock().getWallClockNs());
+            unconfirmedEntry = JournalTail.findLastEntry(files, computeKnownSavedPosition())
+                    .map(entry -> JournalCursor.createAfter(
+                            entry, findEntry(entry.getEndPosition()).historyIds()));
         }
         loop.createTimer(this::sampleLag).scheduleRepeating(SAMPLE_INTERVAL_NS);
     }
@@ -160,6 +166,10 @@ public final class StandbyReplica<S extends StateMachine> implements Agent, Auto
         }
         journal.writeIfUnsynced();
         storage.poll(nowNs);
+        storage.getSavedEndRecord()
+                .recordFollowedPosition(
+                        nowNs,
+                        Math.min(getVerifiedPosition(), storage.getSyncer().getSyncedPosition()));
         int workCount = storage.applyUpTo(getVerifiedPosition());
         logMaintainer.poll(nowNs);
         return workCount;
@@ -184,21 +194,43 @@ public final class StandbyReplica<S extends StateMachine> implements Agent, Auto
         }
     }
 
+    private long computeKnownSavedPosition() {
+        long recordedPosition = Math.max(
+                storage.getKnownSavedPosition(), storage.getSavedEndRecord().getFollowedPosition());
+        return storage.mayHaveStaleTail()
+                ? storage.getApplier().getPosition()
+                : Math.min(recordedPosition, journal.getEndPosition());
+    }
+
+    private SavedEntry findEntry(long endPosition) {
+        return SavedEntry.findInJournal(journal.getIndex(), endPosition);
+    }
+
+    /**
+     * This may be the last copy of a saved entry, so the follower presents that to the active set, which halts if it
+     * lacks it. Only then does a second follower verify the later entries, which may never have been saved.
+     */
     private void startFollowing() {
+        JournalCursor start = unconfirmedEntry.orElseGet(this::createEndCursor);
+        startVerified |= start.position() == 0;
+        SavedEntry savedEntry =
+                startVerified || unconfirmedEntry.isPresent() ? findEntry(start.position()) : SavedEntry.NONE;
+        follower =
+                new JournalFollower(loop, followerOptions, start, savedEntry, this::discardData, new EntryListener());
+    }
+
+    private JournalCursor createEndCursor() {
         JournalIndex index = journal.getIndex();
         long endPosition = index.getEndPosition();
         if (endPosition > 0 && lastEntryLength == 0) {
             discardData();
         }
-        startVerified |= endPosition == 0;
-        JournalCursor start = new JournalCursor(
+        return new JournalCursor(
                 index.getLastEpoch(),
                 endPosition,
                 lastEntryLength,
                 index.getLastChecksum(),
-                SavedEntry.findInJournal(index, endPosition).historyIds());
-        follower = new JournalFollower(
-                loop, followerOptions, start, SavedEntry.NONE, this::discardData, new EntryListener());
+                findEntry(endPosition).historyIds());
     }
 
     private void stopFollowing() {
@@ -244,7 +276,13 @@ public final class StandbyReplica<S extends StateMachine> implements Agent, Auto
 
         @Override
         public void onStartVerified() {
-            startVerified = true;
+            startVerified = unconfirmedEntry
+                    .map(entry -> entry.position() == journal.getEndPosition())
+                    .orElse(true);
+            unconfirmedEntry = Optional.empty();
+            if (!startVerified) {
+                stopFollowing();
+            }
         }
 
         /** An operator's recovery may have voided the last entries. A new follower verifies them first. */

@@ -9,6 +9,7 @@ import com.wakefield.wex.replication.TestReplica;
 import com.wakefield.wex.replication.TestReplicaSet;
 import com.wakefield.wex.replication.TestStateMachine;
 import com.wakefield.wex.replication.backup.FencedJournal;
+import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.replication.metadata.DataDeletedException;
 import com.wakefield.wex.replication.storage.DataDirectory;
 import com.wakefield.wex.testsupport.SimulatedDisk;
@@ -125,6 +126,49 @@ class StandbyTest {
         set.waitUntil(() -> !host.getDisk("data-root").listEntries().isEmpty());
         waitUntilEqual();
         assertThat(standby.getStateMachine().getInputCount()).isEqualTo(10 + laterInputCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void shouldHaltARestoredActiveSetThatLacksEntriesOfARestartedStandby(int laterInputCount) {
+        set.saveInputs(10);
+        set.finishBackgroundWork();
+        List<SimulatedDisk.Image> images = set.createImages();
+        set.saveInputs(10);
+        startStandby();
+        waitUntilEqual();
+        set.finishBackgroundWork();
+        JournalEnd savedEnd = set.waitForPrimary().getReplica().getJournalEnd();
+        host.losePower();
+        for (TestReplica replica : set.getReplicas()) {
+            replica.crash();
+            replica.restoreMachine(images.get(set.getReplicas().indexOf(replica)));
+        }
+        set.getReplicas().forEach(TestReplica::start);
+        set.saveInputs(laterInputCount);
+        TestReplica primary = set.waitForPrimary();
+
+        startStandby();
+        set.finishBackgroundWork();
+
+        assertThat(host.getDisk("data-root").listEntries()).isEmpty();
+        assertThat(primary.getFailure()).hasMessageContaining("ends at position " + savedEnd.position());
+    }
+
+    @Test
+    void shouldSetAsideAFormerPrimarysUnsavedEntryWithoutAHalt() {
+        set.saveInputs(10);
+        set.finishBackgroundWork();
+        TestReplica primary = set.waitForPrimary();
+        disk.restoreImage(set.failOverWithUnsavedInputs(1));
+        primary.start();
+        set.saveInputs(10);
+
+        startStandby();
+
+        waitUntilEqual();
+        assertThat(host.getDisk("data-root").listEntries()).isNotEmpty();
+        set.assertConvergence();
     }
 
     @Test
