@@ -19,7 +19,10 @@ import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.protocol.Recoveries;
+import com.wakefield.wex.server.MaintenanceOperations;
+import com.wakefield.wex.server.MaintenanceOperations.NodeState;
 import com.wakefield.wex.transport.system.BlockingProbe;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -37,6 +40,7 @@ import java.util.stream.Stream;
 /** Asks the nodes which readers lack output of a day that has ended in every journal. */
 final class BacklogPoller {
     private static final int CONNECT_TIMEOUT_MS = 1_000;
+    private static final Duration STATE_TIMEOUT = Duration.ofSeconds(2);
 
     /** A reader may have left logins at several gateways. */
     private static final Comparator<Backlog> MOST_CURRENT_FIRST =
@@ -112,6 +116,7 @@ final class BacklogPoller {
                 .values()
                 .forEach(publishers -> deliveries.add(describeItchSession(publishers, replies)));
         deliveries.addAll(pollRemovedItchReaders());
+        deliveries.addAll(pollCopies());
         return Optional.of(deliveries);
     }
 
@@ -140,6 +145,25 @@ final class BacklogPoller {
 
     private Set<Integer> findSessionsWithReports() {
         return streamEnds.ends().stream().map(StreamEnd::session).collect(toSet());
+    }
+
+    private List<Delivery> pollCopies() {
+        List<NodeConfig> nodes = Stream.of(NodeKind.REPLICA, NodeKind.FIX_GATEWAY)
+                .flatMap(kind -> config.getNodes(kind).stream())
+                .toList();
+        Map<NodeConfig, NodeState> states = client.callNodes(
+                        nodes, MaintenanceOperations.STATE, new Empty(), STATE_TIMEOUT)
+                .replies();
+        List<Delivery> deliveries = new ArrayList<>();
+        for (int partition = 0; partition < config.getPartitionCount(); partition++) {
+            deliveries.add(FullCopies.describeSet(
+                    ClusterConfig.formatPartitionName(partition), config.getReplicas(partition), states));
+        }
+        for (int shard = 0; shard < config.getFixShardCount(); shard++) {
+            deliveries.add(FullCopies.describeSet(
+                    ClusterConfig.formatFixShardName(shard), config.getFixGateways(shard), states));
+        }
+        return deliveries;
     }
 
     /** No publisher serves the session of a removed partition on the next day. */

@@ -1,5 +1,7 @@
 package com.wakefield.wex.cli.admin.inquiry;
 
+import static java.util.Objects.requireNonNull;
+
 import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.admin.inquiry.OrderEvents;
 import com.wakefield.wex.admin.inquiry.OrderQuery;
@@ -10,20 +12,26 @@ import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.fix.inquiry.StoredFixShard;
 import com.wakefield.wex.partition.stored.StoredPartition;
 import com.wakefield.wex.protocol.ReportListener;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.replication.segment.LogSizes;
+import com.wakefield.wex.replication.storage.DataDirectory;
 import com.wakefield.wex.transport.disk.Disk;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import org.agrona.CloseHelper;
+import org.agrona.collections.MutableLong;
 
 /** An earlier day's records, which no node serves, from the data directories that this host has kept. */
 final class PastRecords implements DayRecords {
     private final ClusterDirectory directory;
     private final ClusterConfig config;
-    private final Map<Integer, StoredPartition> partitions = new ConcurrentHashMap<>();
-    private final Map<Integer, StoredFixShard> shards = new ConcurrentHashMap<>();
+    private final Map<Integer, StoredCopies<StoredPartition>> partitions = new ConcurrentHashMap<>();
+    private final Map<Integer, StoredCopies<StoredFixShard>> shards = new ConcurrentHashMap<>();
 
     PastRecords(Path dayDirectory) {
         directory = ClusterDirectory.open(dayDirectory);
@@ -37,23 +45,33 @@ final class PastRecords implements DayRecords {
 
     @Override
     public OrderEvents searchPartition(int partition, OrderQuery query) {
-        StoredPartition stored = partitions.computeIfAbsent(partition, this::loadPartition);
-        synchronized (stored) {
-            return stored.searchOrders(query);
-        }
+        return partitions
+                .computeIfAbsent(partition, this::findPartition)
+                .readAnyCopy(stored -> stored.searchOrders(query));
     }
 
     @Override
     public OrderEvents searchFixShard(int shard, OrderQuery query) {
-        StoredFixShard stored = shards.computeIfAbsent(shard, this::loadShard);
-        synchronized (stored) {
-            return stored.searchOrders(query);
-        }
+        return shards.computeIfAbsent(shard, this::findShard).readAnyCopy(stored -> stored.searchOrders(query));
     }
 
     @Override
     public void readTrades(int partition, ReportListener listener) {
-        partitions.computeIfAbsent(partition, this::loadPartition).readTrades(listener);
+        MutableLong deliveredCount = new MutableLong();
+        try {
+            partitions.computeIfAbsent(partition, this::findPartition).readAnyCopy(stored -> {
+                MutableLong readCount = new MutableLong();
+                stored.readTrades(report -> {
+                    if (readCount.incrementAndGet() > deliveredCount.get()) {
+                        deliveredCount.increment();
+                        deliverReport(listener, report);
+                    }
+                });
+                return readCount;
+            });
+        } catch (CompletionException e) {
+            throw (RuntimeException) requireNonNull(e.getCause());
+        }
     }
 
     @Override
@@ -72,32 +90,48 @@ final class PastRecords implements DayRecords {
         CloseHelper.closeAll(shards.values());
     }
 
-    /** A replica that was down at the end of the day can lack saved entries, and have unsaved ones. */
-    private StoredPartition loadPartition(int partition) {
-        for (Disk disk : PastDayReports.listDirectories(directory, config.getReplicas(partition))) {
-            StoredPartition stored = new StoredPartition(disk, LogSizes.DEFAULTS);
-            if (stored.hasDayEnded()) {
-                return stored;
-            }
-            stored.close();
+    /** A failure of {@code listener} is no reason to read another copy. */
+    private static void deliverReport(ReportListener listener, ReportDecoder report) {
+        try {
+            listener.onReport(report);
+        } catch (RuntimeException e) {
+            throw new CompletionException(e);
         }
-        throw createMissingDataError(ClusterConfig.formatPartitionName(partition));
     }
 
-    /** A shard journals no end of the day, so the longest journal counts. */
-    private StoredFixShard loadShard(int shard) {
-        return PastDayReports.listDirectories(directory, config.getFixGateways(shard)).stream()
-                .map(StoredFixShard::new)
-                .reduce((first, second) -> {
-                    boolean isFirstLonger = first.getEndPosition() >= second.getEndPosition();
-                    (isFirstLonger ? second : first).close();
-                    return isFirstLonger ? first : second;
-                })
-                .orElseThrow(() -> createMissingDataError(ClusterConfig.formatFixShardName(shard)));
+    private StoredCopies<StoredPartition> findPartition(int partition) {
+        return new StoredCopies<>(
+                describeMissingData(ClusterConfig.formatPartitionName(partition)),
+                PastDayReports.listDirectories(directory, config.getReplicas(partition)),
+                PastRecords::loadEndedPartition);
     }
 
-    private IllegalStateException createMissingDataError(String replicaSetName) {
-        return new IllegalStateException(directory.getDataRoot() + " has no complete journal of " + replicaSetName
-                + "; copy a data directory of that day from the host of one of its nodes");
+    /** A replica that was down at the end of the day can lack saved entries, and have unsaved ones. */
+    private static Optional<StoredPartition> loadEndedPartition(Disk disk) {
+        StoredPartition stored = new StoredPartition(disk, LogSizes.DEFAULTS);
+        if (stored.hasDayEnded()) {
+            return Optional.of(stored);
+        }
+        stored.close();
+        return Optional.empty();
+    }
+
+    /** A shard journals no end of the day, so the longest journal goes first. */
+    private StoredCopies<StoredFixShard> findShard(int shard) {
+        return new StoredCopies<>(
+                describeMissingData(ClusterConfig.formatFixShardName(shard)),
+                PastDayReports.listDirectories(directory, config.getFixGateways(shard)).stream()
+                        .map(disk -> Map.entry(
+                                disk,
+                                DataDirectory.readJournalIndex(disk, LogSizes.DEFAULTS)
+                                        .getEnd()))
+                        .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+                        .map(Map.Entry::getKey)
+                        .toList(),
+                disk -> Optional.of(new StoredFixShard(disk)));
+    }
+
+    private String describeMissingData(String replicaSetName) {
+        return directory.getDataRoot() + " has no complete journal of " + replicaSetName;
     }
 }

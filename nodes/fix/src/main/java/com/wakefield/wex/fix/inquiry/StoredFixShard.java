@@ -13,15 +13,10 @@ import com.wakefield.wex.transport.disk.Disk;
 public final class StoredFixShard implements AutoCloseable {
     private final Disk disk;
     private final FixState state = new FixState();
-    private final long endPosition;
 
     public StoredFixShard(Disk disk) {
         this.disk = disk;
-        this.endPosition = StoredState.loadState(disk, LogSizes.DEFAULTS, state);
-    }
-
-    public long getEndPosition() {
-        return endPosition;
+        StoredState.loadState(disk, LogSizes.DEFAULTS, state);
     }
 
     public OrderEvents searchOrders(OrderQuery query) {

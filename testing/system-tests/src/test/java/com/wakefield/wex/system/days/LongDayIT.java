@@ -53,6 +53,7 @@ class LongDayIT extends SystemTestBase {
         runWex("admin next-day --dir D " + ClusterDay.parseDate(tradingDay).plusDays(1));
         String pastDayCommand = "order reports --dir D/days/" + tradingDay + " --session 1";
         assertThat(runWex(pastDayCommand)).isEqualTo(firstReports);
+        assertInquiriesFromAnotherCopy(tradingDay, parseOrderId(firstReports));
         deleteOutputLogs(workingDirectory.resolve("D/data/" + tradingDay));
         assertThat(runWex(pastDayCommand)).isEqualTo(firstReports);
     }
@@ -79,6 +80,25 @@ class LongDayIT extends SystemTestBase {
         assertThat(workingDirectory.resolve(runWex("admin close --dir D").strip()))
                 .content()
                 .isEqualTo(String.join("\n", expectedRows) + "\n");
+    }
+
+    private void assertInquiriesFromAnotherCopy(int tradingDay, long orderId) throws IOException {
+        String options = " --dir D --member member-1 --day " + tradingDay;
+        Path exportFile =
+                workingDirectory.resolve(runWex("admin export-trades" + options).strip());
+        String expectedTrades = Files.readString(exportFile);
+        String expectedEvents = runWex("admin find-order --order-id " + orderId + options);
+        Path outputLog = workingDirectory.resolve("D/data/" + tradingDay + "/replica-0-0/output-0000000000000000.log");
+        try (FileChannel file = FileChannel.open(outputLog, StandardOpenOption.WRITE)) {
+            file.truncate(file.size() / 2);
+        }
+        Files.delete(exportFile);
+
+        runWex("admin export-trades" + options);
+
+        assertThat(exportFile).content().isEqualTo(expectedTrades);
+        Files.delete(outputLog);
+        assertThat(runWex("admin find-order --order-id " + orderId + options)).isEqualTo(expectedEvents);
     }
 
     private static void deleteOutputLogs(Path directory) throws IOException {
