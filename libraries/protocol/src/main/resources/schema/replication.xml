@@ -54,8 +54,8 @@
       description="The sender can read both logs from the start of the day. Only version 4 acts on it."/>
     <field name="echoDelayNs" id="35" type="OptionalInt64" sinceVersion="4" description="From the arrival of echoedNs until sentNs."/>
     <field name="machineDelayNs" id="36" type="OptionalInt64" sinceVersion="4" description="See HealthMeter.java."/>
-    <field name="hasDiskHeadroom" id="61" type="BooleanType" sinceVersion="5"
-      description="The sender's unwritten records are less than half of what would slow down a primary."/>
+    <field name="diskHeadroomPercent" id="61" type="OptionalUint16" sinceVersion="5"
+      description="What remains of the backlog of unwritten records at which a primary slows down."/>
   </sbe:message>
 
   <sbe:message name="HandoverNotice" id="190" sinceVersion="4" description="From a primary: store the next epoch now."/>

@@ -1,5 +1,6 @@
 package com.wakefield.wex.replication.consensus;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.protocol.codec.HandoverNoticeEncoder;
@@ -29,6 +30,11 @@ final class Handover {
 
     private static final long MAX_READ_STALL_NS = SECONDS.toNanos(3);
 
+    private static final int MIN_HEADROOM_PERCENT = 50;
+
+    /** A burst fills the primary's backlog first, while the backups' statuses still show none. */
+    private static final long MAX_BURST_NS = MILLISECONDS.toNanos(100);
+
     /** Limits the handovers while no replica can read the entries. */
     private static final long STALL_HANDOVER_INTERVAL_NS = SECONDS.toNanos(60);
 
@@ -46,6 +52,7 @@ final class Handover {
     private boolean requested;
     private long deadlineNs;
     private long nextStallHandoverNs;
+    private long lastHeadroomNs;
     private long probePosition;
     private IntPredicate successorFilter = index -> true;
     private @Nullable Move move;
@@ -121,13 +128,17 @@ final class Handover {
 
     /** Call this at each heartbeat. Hands over if this replica's disk sets the pace, and a backup's keeps up. */
     void startIfDiskIsBehind() {
-        if (!state.isPrimary() || requested || !storage.isDiskBehind()) {
+        if (storage.getDiskHeadroomPercent() > MIN_HEADROOM_PERCENT) {
+            lastHeadroomNs = loop.getNowNs();
+        }
+        boolean isLasting = loop.getNowNs() - lastHeadroomNs > MAX_BURST_NS + options.pauseToleranceNs();
+        if (!state.isPrimary() || requested || !isLasting || !storage.isDiskBehind()) {
             return;
         }
         List<Integer> indexes = peerSet.getPeers().stream()
                 .filter(peer -> canSucceed(peer)
                         && peer.hasRole(ReplicaRole.BACKUP)
-                        && peer.getStatus().hasDiskHeadroom())
+                        && peer.getStatus().diskHeadroomPercent() > MIN_HEADROOM_PERCENT)
                 .map(Peer::getIndex)
                 .toList();
         if (!indexes.isEmpty() && moveBackoff.tryStartAttempt(loop.getNowNs())) {

@@ -28,7 +28,7 @@ final class Peer {
             long recordedSavedPosition,
             boolean journalLost,
             boolean journalOutdated,
-            boolean hasDiskHeadroom,
+            int diskHeadroomPercent,
             List<Long> historyIds) {}
 
     private final int index;
@@ -200,7 +200,7 @@ final class Peer {
                 message.recordedSavedPosition(),
                 Booleans.decode(message.journalLost()),
                 Booleans.decode(message.journalOutdated()),
-                Booleans.decode(message.hasDiskHeadroom()),
+                message.diskHeadroomPercent(),
                 List.of(message.historyIds(0), message.historyIds(1), message.historyIds(2)));
     }
 

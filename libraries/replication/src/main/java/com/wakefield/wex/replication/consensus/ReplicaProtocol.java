@@ -274,7 +274,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
                 .journalLost(Booleans.encode(state.hasLostJournal()))
                 .journalOutdated(Booleans.encode(state.hasOutdatedJournal()))
                 .hasHistory(Booleans.encode(hasHistory()))
-                .hasDiskHeadroom(Booleans.encode(storage.hasDiskHeadroom()))
+                .diskHeadroomPercent(storage.getDiskHeadroomPercent())
                 .putHistoryIds(
                         storage.getHistoryChain().getLastId(), state.getVotedHistoryId(), state.getParentHistoryId())
                 .priority(computeAnnouncedPriority())

@@ -219,9 +219,9 @@ public final class Storage<S extends StateMachine> implements AutoCloseable {
         return journal.isBacklogHalfFull() || outputLog.isBacklogFull();
     }
 
-    /** Returns whether the disk is less than half way to {@link #isDiskBehind}. */
-    public boolean hasDiskHeadroom() {
-        return Math.max(journal.getBacklogRatio(), outputLog.getBacklogRatio()) < 0.5;
+    /** Returns what remains until {@link #isDiskBehind}, in the log with the least. */
+    public int getDiskHeadroomPercent() {
+        return (int) (100 * Math.max(0, 1 - Math.max(journal.getBacklogRatio(), outputLog.getBacklogRatio())));
     }
 
     /** Starts the background work that is due. */
