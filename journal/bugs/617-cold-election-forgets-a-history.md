@@ -15,4 +15,4 @@ recovered there without voting. Neither has been tried.
 
 **Workaround.** As the log line says, copy the refused replica's data to a peer too.
 
-**Test.** `RandomScenarioTest.shouldElectAPrimaryAfterThreeInterruptedColdElectionsAndALostDisk` is an expected failure. It runs the seed, so a change of the random streams requires another seed or a script.
+**Test.** `ColdElectionScenarioTest` scripts those steps, and is an expected failure.

@@ -3,7 +3,6 @@ package com.wakefield.wex.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.simulator.cluster.RunLog;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -52,12 +51,6 @@ class RandomScenarioTest {
                         "market: fill of a reserve order",
                         "market: order stopped at a band",
                         "market: failover in a pause");
-    }
-
-    @Test
-    @ExpectedFailure(bug = 617, message = "no progress")
-    void shouldElectAPrimaryAfterThreeInterruptedColdElectionsAndALostDisk() {
-        assertThat(traceSeed(16_711)).noneMatch(line -> line.contains("neither peer has recorded history"));
     }
 
     @ParameterizedTest
