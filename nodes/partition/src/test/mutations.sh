@@ -12,7 +12,7 @@ test=gateway.session.SessionInUseTest#shouldWaitUntilANewPrimaryKnowsTheLoginsOf
   ' && !disconnectMonitor.isAwaitingGateways()' ''
 test=gateway.reports.StalledReplayTest#shouldReplayFromMemoryBehindTwoStalledReplays \
   define_mutation block-replays-behind-a-stalled-read ReportReplayer \
-  'if (loading) {' 'if (loading) { if (!replays.isEmpty()) { return false; }'
+  'if (replay == null) {' 'if (replay == null || !blockedReplays.isEmpty()) {'
 
 # Overload
 define_mutation sequence-old-orders InputBatch \

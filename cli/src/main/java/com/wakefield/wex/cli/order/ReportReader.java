@@ -85,10 +85,7 @@ final class ReportReader implements AutoCloseable {
             this.listener = listener;
         }
 
-        @Override
-        public boolean hasCapacity() {
-            return true;
-        }
+        
 
         @Override
         public void send(Frame frame) {
@@ -215,8 +212,10 @@ final class ReportReader implements AutoCloseable {
         private void onRole(Connection connection, ReplicaRole role) {
             refusingReplicas.remove(this);
             if (subscribedConnection != null) {
-                connection.disconnect(DisconnectReason.CLOSED, "the primary has changed");
+                unsubscribe();
             } else if (role == ReplicaRole.PRIMARY) {
+                // The merger follows the live reports of one connection.
+                handlers.forEach(ReplicaHandler::unsubscribe);
                 subscribedConnection = connection;
                 subscriptionCount++;
                 replayingSessions.clear();
@@ -226,6 +225,12 @@ final class ReportReader implements AutoCloseable {
                         .nextLinkSequence(1);
                 connection.append(new StartLiveReportsEncoder()).position(Long.MAX_VALUE);
                 cursorsBySession.values().forEach(this::requestReplay);
+            }
+        }
+
+        private void unsubscribe() {
+            if (subscribedConnection != null) {
+                subscribedConnection.disconnect(DisconnectReason.CLOSED, "the primary has changed");
             }
         }
 
@@ -261,7 +266,7 @@ final class ReportReader implements AutoCloseable {
         }
 
         private void requestMissingReports(Cursor cursor) {
-            if (cursor.nextSequence <= cursor.lastKnownSequence && cursor.mergerInput.hasCapacity()) {
+            if (cursor.nextSequence <= cursor.lastKnownSequence && !cursor.mergerInput.isFull()) {
                 requestReplay(cursor);
             }
         }

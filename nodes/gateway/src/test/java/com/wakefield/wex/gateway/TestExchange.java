@@ -1,5 +1,6 @@
 package com.wakefield.wex.gateway;
 
+import com.wakefield.wex.config.accounts.AccessProtocol;
 import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.admin.Operation;
 import com.wakefield.wex.admin.OperationRegistry;
@@ -171,6 +172,18 @@ public final class TestExchange implements AutoCloseable {
                 node.onConfigChange(config);
             }
         });
+    }
+
+    /** Makes the first drop copy read all native sessions at one gateway, and returns its session. */
+    public int assignAllSessionsToDropCopy(int gatewayIndex) {
+        Account dropCopy = config.getAccounts(AccessProtocol.DROP_COPY).get(0);
+        Stream<Account> tradingAccounts = config.getAccounts(AccessProtocol.NATIVE).stream()
+                .map(account ->
+                        new Account(account.session(), dropCopy.member(), account.protocol(), account.credentials()));
+        getNode(getGateway(gatewayIndex))
+                .onConfigChange(config.withAccounts(
+                        Stream.concat(tradingAccounts, Stream.of(dropCopy)).toList()));
+        return dropCopy.session();
     }
 
     public SimulatedProcess getProcess(NodeConfig node) {

@@ -23,7 +23,8 @@ public final class TestMember implements SessionListener {
             int leavesQuantity,
             long reportSequence,
             long previousOrderId,
-            long matchId) {}
+            long matchId,
+ long symbolSequence) {}
 
     private final SimulatedProcess process;
     private final TradingSession session;
@@ -83,7 +84,8 @@ public final class TestMember implements SessionListener {
                 report.leavesQuantity(),
                 report.reportSequence(),
                 report.previousOrderId(),
-                report.matchId()));
+                report.matchId(),
+ report.symbolSequence()));
         reportListener.run();
     }
 

@@ -136,7 +136,7 @@ public final class PartitionState implements StateMachine {
         return tradeLog;
     }
 
-    /** Returns whether the timestamps of the session's reports never decrease. */
+    /** Returns whether the timestamps of the session's reports are known never to decrease. */
     public boolean hasMonotonicTimes(int session) {
         return clockSteps.getSteps(session).isEmpty();
     }
@@ -282,7 +282,7 @@ public final class PartitionState implements StateMachine {
     private void logReports(ReportBatch batch, OutputAppender entryOutput) {
         byte[] frames = batch.getFrames();
         int length = batch.getLength();
-        boolean hasClockSteps = clockSteps.hasSteps();
+        
         for (int offset = 0; offset < length; offset += ReportBatch.getFrameLength(frames, offset)) {
             int session = ReportBatch.getSession(frames, offset);
             if (openBlocks.addReport(session, frames, offset)) {
@@ -291,7 +291,7 @@ public final class PartitionState implements StateMachine {
             if (TradeLog.isTradeReport(ReportBatch.getReportType(frames, offset))) {
                 tradeLog.recordReport(frames, offset, entryOutput);
             }
-            if (hasClockSteps || !streamHistories.isCurrent(session)) {
+            if (clockSteps.countReport(session) || !streamHistories.isCurrent(session)) {
                 recordStreamChanges(batch.getReport(offset));
             }
         }

@@ -1,5 +1,7 @@
 package com.wakefield.wex.partition;
 
+import static java.util.Objects.requireNonNull;
+import java.util.Queue;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -31,6 +33,9 @@ final class ReportReplayer {
     /** 512,000 reports a second. See journal/io-scheduler.md. */
     private static final long BLOCK_INTERVAL_NS = MICROSECONDS.toNanos(250);
 
+    /** A drop copy of many sessions asks for parts of blocks. Each costs at least as much as this many reports. */
+    private static final int MIN_PACED_REPORT_COUNT = 16;
+
     /** Lets the gaps of a failover be filled at once. */
     private static final long MAX_BURST_NS = 32 * BLOCK_INTERVAL_NS;
 
@@ -39,41 +44,49 @@ final class ReportReplayer {
 
     private static final long REPAIR_DELAY_NS = MILLISECONDS.toNanos(2);
 
+    private static final Comparator<Replay> REPLAY_ORDER = Comparator.comparingLong(replay -> replay.missingReportCount);
+
     private final EventLoop loop;
     private final Replica<PartitionState> replica;
     private final ReportListener reportSink;
     private final IntConsumer endListener;
-    private final PriorityQueue<Replay> replays =
-            new PriorityQueue<>(Comparator.comparingLong(replay -> replay.missingReportCount));
+    private final PriorityQueue<Replay> replays = new PriorityQueue<>(REPLAY_ORDER);
 
     /** The replays that need the disk while another one's read is in progress. */
-    private final List<Replay> blockedReplays = new ArrayList<>();
+    private final PriorityQueue<Replay> blockedReplays = new PriorityQueue<>(REPLAY_ORDER);
+
+    private final Int2ObjectHashMap<ReplayScope> scopesBySession = new Int2ObjectHashMap<>();
 
     private final IntHashSet pacedSessions = new IntHashSet();
-    /** By session, the loaded blocks that its last batch had no room for. */
-    private final Int2ObjectHashMap<BlockRange> unsentRanges = new Int2ObjectHashMap<>();
-
     private final DeltaCodec codec = ReportBlock.createCodec();
     private final Timer wakeUpTimer;
     private long nextBlockNs;
-    private @Nullable Replay loadingReplay;
+    private long decodedSequence;
+    
     private boolean loading;
+
+    /** What the replays of one session share until {@link #cancelReplays}. */
+    private static final class ReplayScope {
+        /** The loaded blocks that the last batch had no room for. */
+        private @Nullable BlockRange unsentRange;
+    }
 
     private static final class Replay {
         private final int session;
-        private final long firstSequence;
+        private final ReplayScope scope;
         private final long missingReportCount;
+        private final boolean isPaced;
+        private long nextSequence;
+        private int remainingCount;
         private @Nullable BlockRange range;
-        private int remainingBlockCount = Integer.MAX_VALUE;
 
-        Replay(int session, long firstSequence, long missingReportCount) {
+        Replay(int session, ReplayScope scope, long firstSequence, long missingReportCount, int maxReportCount) {
             this.session = session;
-            this.firstSequence = firstSequence;
+            this.scope = scope;
+            this.nextSequence = firstSequence;
             this.missingReportCount = missingReportCount;
-        }
-
-        boolean isPaced() {
-            return missingReportCount > MAX_SHORT_REPORT_COUNT;
+            this.remainingCount = maxReportCount > 0 ? maxReportCount : Integer.MAX_VALUE;
+            this.isPaced = missingReportCount > Math.min(remainingCount, MAX_SHORT_REPORT_COUNT);
         }
     }
 
@@ -89,42 +102,35 @@ final class ReportReplayer {
 
     /**
      * Queues one batch of reports from {@code nextReportSequence}, which must exist in {@code engine}. Unless
-     * {@code maxReportCount} is 0, it limits a paced batch to whole blocks within it, or one.
+     * {@code maxReportCount} is 0, it limits the batch.
      */
     void addReplay(MatchingEngine engine, int session, long nextReportSequence, int maxReportCount) {
         long firstSequence = engine.skipUnusedSequences(session, nextReportSequence);
         long reportCount =
                 Recoveries.getOrdinal(engine.getLastReportSequence(session)) - Recoveries.getOrdinal(firstSequence) + 1;
-        Replay replay = new Replay(session, firstSequence, reportCount);
-        BlockRange unsentRange = unsentRanges.remove(session);
-        if (unsentRange != null && unsentRange.startsWithBlockOf(firstSequence)) {
-            replay.range = unsentRange;
+        ReplayScope scope = scopesBySession.computeIfAbsent(session, unused -> new ReplayScope());
+        Replay replay = new Replay(session, scope, firstSequence, reportCount, maxReportCount);
+        if (scope.unsentRange != null && scope.unsentRange.startsWithBlockOf(firstSequence)) {
+            replay.range = scope.unsentRange;
         }
-        if (maxReportCount > 0) {
-            replay.remainingBlockCount = Math.max(1, maxReportCount / ReportBlock.CAPACITY);
-        }
+        scope.unsentRange = null;
         replays.add(replay);
-        if (replay.isPaced()) {
+        if (replay.isPaced) {
             pacedSessions.add(session);
         }
     }
 
+    /** The replays leave the queues at their turn, so that a drop copy's logout needs no search per session. */
     void cancelReplays(int session) {
-        replays.removeIf(replay -> replay.session == session);
-        blockedReplays.removeIf(replay -> replay.session == session);
+        scopesBySession.remove(session);
         pacedSessions.remove(session);
-        unsentRanges.remove(session);
-        if (loadingReplay != null && loadingReplay.session == session) {
-            loadingReplay = null;
-        }
     }
 
     void cancelAllReplays() {
         replays.clear();
         blockedReplays.clear();
         pacedSessions.clear();
-        unsentRanges.clear();
-        loadingReplay = null;
+        scopesBySession.clear();
     }
 
     /** A session that trades while it replays gets twice its own rate in addition, or it might never catch up. */
@@ -136,70 +142,53 @@ final class ReportReplayer {
 
     /** Takes the next step of the first replay, if one is due, and returns whether it did. */
     boolean advanceReplay() {
+        if (!loading && !blockedReplays.isEmpty()) {
+            startLoading(blockedReplays.remove());
+            return true;
+        }
         Replay replay = replays.peek();
         if (replay == null) {
             return false;
         }
-        if (replay.range == null) {
-            return loadBlocks(replay);
-        }
-        if (!replay.isPaced()) {
-            replay.range.getBlocks().forEach(block -> sendBlock(replay, block));
-            replay.range.getBlocks().clear();
-        } else if (!replay.range.getBlocks().isEmpty()) {
-            if (!tryReserveBlock()) {
-                return false;
-            }
-            sendBlock(replay, replay.range.getBlocks().remove());
-            replay.remainingBlockCount--;
-        }
-        if (replay.range.getBlocks().isEmpty() || replay.remainingBlockCount == 0) {
+        if (isCanceled(replay)) {
             replays.remove();
-            finishReplay(replay, replay.range);
-        }
-        return true;
-    }
-
-    private boolean tryReserveBlock() {
-        long nowNs = loop.getNowNs();
-        if (nextBlockNs > nowNs) {
-            wakeUpTimer.schedule(nextBlockNs - nowNs);
+        } else if (replay.range == null) {
+            loadCachedBlocks(replay);
+        } else if (replay.isPaced && nextBlockNs > loop.getNowNs()) {
+            wakeUpTimer.schedule(nextBlockNs - loop.getNowNs());
             return false;
+        } else {
+            continueReplay(replay, replay.range);
         }
-        nextBlockNs = Math.max(nextBlockNs, nowNs - MAX_BURST_NS) + BLOCK_INTERVAL_NS;
         return true;
     }
 
-    private boolean loadBlocks(Replay replay) {
+    private boolean isCanceled(Replay replay) {
+        return scopesBySession.get(replay.session) != replay.scope;
+    }
+
+    private void loadCachedBlocks(Replay replay) {
         OutputLog log = replica.getOutputLog();
-        BlockRange range = replica.getStateMachine().getReports(replay.session).findBlocks(replay.firstSequence);
-        if (range.load(
+        replay.range = replica.getStateMachine().getReports(replay.session).findBlocks(replay.nextSequence);
+        if (!replay.range.load(
                 position -> log.isCached(position) ? Optional.of(log.getCachedRecord(position)) : Optional.empty())) {
-            replay.range = range;
-            return true;
-        }
-        if (loading) {
             blockedReplays.add(replays.remove());
-            return true;
         }
-        loadingReplay = replays.remove();
-        loading = true;
-        log.readFiles(range::loadFromDisk, false, complete -> onLoaded(replay, range, complete));
-        return true;
+    }
+
+    private void startLoading(Replay replay) {
+        if (!isCanceled(replay)) {
+            loading = true;
+            BlockRange range = requireNonNull(replay.range);
+            replica.getOutputLog().readFiles(range::loadFromDisk, false, complete -> onLoaded(replay, range, complete));
+        }
     }
 
     private void onLoaded(Replay replay, BlockRange range, boolean complete) {
         loading = false;
-        replays.addAll(blockedReplays);
-        blockedReplays.clear();
-        if (replay != loadingReplay) {
-            return;
-        }
-        loadingReplay = null;
         if (complete) {
-            replay.range = range;
             replays.add(replay);
-        } else {
+        } else if (!isCanceled(replay)) {
             // The gateway asks again when it gets a status without the reports.
             replica.getOutputLog().reportDamage(range.getNextPosition());
             pacedSessions.remove(replay.session);
@@ -207,23 +196,49 @@ final class ReportReplayer {
         }
     }
 
-    private void finishReplay(Replay replay, BlockRange range) {
+    /** Sends one sealed block of a paced replay, or all of another. The open block follows the last at once. */
+    private void continueReplay(Replay replay, BlockRange range) {
+        Queue<ReportBlock> blocks = range.getBlocks();
+        while (!blocks.isEmpty()) {
+            if (sendBlock(replay, blocks.element())) {
+                blocks.remove();
+            }
+            if (replay.isPaced || replay.remainingCount == 0) {
+                break;
+            }
+        }
+        if (!blocks.isEmpty() && replay.remainingCount > 0) {
+            return;
+        }
+
+        replays.remove();
         pacedSessions.remove(replay.session);
         PartitionState state = replica.getDrainedStateMachine();
-        if (!range.getBlocks().isEmpty()) {
-            unsentRanges.put(replay.session, range);
-        } else if (replay.remainingBlockCount > 0
+        if (!blocks.isEmpty()) {
+            replay.scope.unsentRange = range;
+        } else if (replay.remainingCount > 0
                 && range.getEndIndex() == state.getReports(replay.session).getSealedBlockCount()) {
             sendBlock(replay, state.copyOpenBlock(replay.session));
         }
         endListener.accept(replay.session);
     }
 
-    private void sendBlock(Replay replay, ReportBlock block) {
+    /** Returns whether the batch had room for the block's last report. */
+    private boolean sendBlock(Replay replay, ReportBlock block) {
+        int previousCount = replay.remainingCount;
         block.decode(codec, report -> {
-            if (report.reportSequence() >= replay.firstSequence) {
+            decodedSequence = report.reportSequence();
+            if (decodedSequence >= replay.nextSequence && replay.remainingCount > 0) {
+                replay.nextSequence = decodedSequence + 1;
+                replay.remainingCount--;
                 reportSink.onReport(report);
             }
         });
+        if (replay.isPaced) {
+            int reportCount = Math.max(MIN_PACED_REPORT_COUNT, previousCount - replay.remainingCount);
+            nextBlockNs = Math.max(nextBlockNs, loop.getNowNs() - MAX_BURST_NS)
+                    + BLOCK_INTERVAL_NS * reportCount / ReportBlock.CAPACITY;
+        }
+        return decodedSequence < replay.nextSequence;
     }
 }

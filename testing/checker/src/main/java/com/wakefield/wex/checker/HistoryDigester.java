@@ -28,6 +28,7 @@ final class HistoryDigester implements HistoryListener {
     private final Long2ObjectHashMap<ReceivedStream> streams = new Long2ObjectHashMap<>();
     private final Int2ObjectHashMap<FixSessionChecker> fixSessions = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<CancelFinalityChecker> cancelCheckers = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<DropCopyOrderChecker> dropCopyCheckers = new Int2ObjectHashMap<>();
     private long requestCount;
     private long reportCount;
 
@@ -110,6 +111,10 @@ final class HistoryDigester implements HistoryListener {
         }
         if (receivingSession == report.session()) {
             getCancelChecker(receivingSession).checkReport(report, request);
+        } else {
+            dropCopyCheckers
+                    .computeIfAbsent(receivingSession, session -> new DropCopyOrderChecker(session, findings))
+                    .checkReport(report);
         }
         // A FIX drop copy cannot tell which reports are answers.
         if (StreamHasher.needsRequest(report) || receivingSession != report.session()) {

@@ -62,6 +62,20 @@ class OrderPromisesTest {
     }
 
     @Test
+    void shouldCatchADropCopyThatGetsTheEventsOfTwoSessionsOutOfOrder() {
+        Report bid = run.journalRequest(run.sendOrder(BUYER, 1, 100)).get(0);
+        List<Report> trade = run.journalRequest(run.sendOrder(SELLER, 1, 100));
+        run.deliverReport(bid);
+        trade.forEach(run::deliverReport);
+
+        for (Report report : List.of(trade.get(0), bid, trade.get(1), trade.get(2))) {
+            run.getWriter().recordReport(DROP_COPY, report.getDecoder(), 0);
+        }
+
+        assertViolates(run.checkWithJournals(), Promise.EVENT_SEQUENCE);
+    }
+
+    @Test
     void shouldCatchAnAnswerWithAttributesThatItsOrderLacks() {
         Report acceptance = run.journalRequest(run.sendOrder(BUYER, 1, 100)).get(0);
 

@@ -1,5 +1,6 @@
 package com.wakefield.wex.simulator;
 
+import com.wakefield.wex.config.accounts.AccessProtocol;
 import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.client.StreamPosition;
 import com.wakefield.wex.client.TradingSession;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class Member extends SupervisedProcess {
     private final SimulatedCluster cluster;
     private final Account account;
+    private final long readableSessionCount;
     private final RandomGenerator random;
     private final RequestGenerator generator;
     private final List<RecordedSession> sessions = new ArrayList<>();
@@ -37,6 +39,11 @@ public final class Member extends SupervisedProcess {
         super(cluster.getSimulation().getHost(account.credentials().username()));
         this.cluster = cluster;
         this.account = account;
+        this.readableSessionCount = account.protocol().isTrading()
+                ? 1
+                : cluster.getConfig().getAccounts(AccessProtocol.NATIVE).stream()
+                        .filter(trader -> trader.member().equals(account.member()))
+                        .count();
         this.random = cluster.getSimulation().getRandom().split();
         this.generator = new RequestGenerator(random, cluster.getListings());
         this.lastAcceptedOrderIds = new long[cluster.getMonitors().size()];
@@ -85,7 +92,7 @@ public final class Member extends SupervisedProcess {
                 .toList();
         return session.isLoggedIn()
                 && session.getUnansweredCount() == 0
-                && positions.size() == cluster.getMonitors().size()
+                && positions.size() == cluster.getMonitors().size() * readableSessionCount
                 && positions.stream().allMatch(this::isEndOfStream);
     }
 

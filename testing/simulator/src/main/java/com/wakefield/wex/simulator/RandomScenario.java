@@ -1,5 +1,7 @@
 package com.wakefield.wex.simulator;
 
+import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.config.accounts.AccessProtocol;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -62,7 +64,7 @@ final class RandomScenario {
             RunLog.trace("simulator", parameters);
             try (simulation) {
                 EarlierDays earlierDays = new EarlierDays(new SimulatedCluster(
-                        simulation, parameters, listings -> hasAuctions ? AuctionDay.addBands(listings) : listings));
+                        simulation, parameters, listings -> hasAuctions ? AuctionDay.addBands(listings) : listings, RandomScenario::assignMember));
                 int dayCount = Choices.pick(simulation.getRandom(), List.of(0, 0, 0, 1, 1, 2, 3));
                 new RandomScenario(simulation, earlierDays.runDays(dayCount)).runPhases(hasAuctions);
                 earlierDays.verifyPastJournals();
@@ -71,6 +73,13 @@ final class RandomScenario {
         if (seed % SEEDS_PER_RESTORE_SCENARIO == 0) {
             RestoreScenario.runSeed(seed, log);
         }
+    }
+
+    /** The sessions after the second belong to the first member too, so that its drop copy merges streams. */
+    private static Account assignMember(Account account) {
+        return account.protocol() == AccessProtocol.NATIVE && account.session() > 2
+                ? new Account(account.session(), "member-1", account.protocol(), account.credentials())
+                : account;
     }
 
     private void runPhases(boolean hasAuctions) {

@@ -50,7 +50,6 @@ public final class MemberOutput implements ReportSink {
     }
 
     /** Returns whether a report can be sent now. If not, {@code onCapacityAvailable} runs once one can. */
-    @Override
     public boolean hasCapacity() {
         if (connection.getPendingBytes() < MAX_PENDING_BYTES_FOR_REPORTS) {
             return true;

@@ -1,19 +1,20 @@
 package com.wakefield.wex.gateway.reports;
 
-/** Bounds how many reports all drop copies of a gateway may hold beyond the initial capacity of their streams. */
+/** Counts the reports that all drop copies of a gateway hold. The more they hold, the fewer each stream may take. */
 public final class MergeBudget {
-    private static final int REPORT_COUNT = 65_536;
+    private static final int MAX_REPORT_COUNT = 262_144;
 
-    private int availableCount = REPORT_COUNT;
+    /** A stream may hold this fraction of what is available, so some is left for the next. */
+    private static final int STREAM_SHARE_DIVISOR = 8;
 
-    /** Returns how many of {@code reportCount} were available. */
-    int acquireCapacity(int reportCount) {
-        int acquiredCount = Math.min(reportCount, availableCount);
-        availableCount -= acquiredCount;
-        return acquiredCount;
+    private int heldCount;
+
+    /** A merger's own {@code mergerHeldCount} counts twice, so that it leaves half of the budget to the others. */
+    int computeStreamCapacity(int mergerHeldCount) {
+        return (MAX_REPORT_COUNT - heldCount - mergerHeldCount) / STREAM_SHARE_DIVISOR;
     }
 
-    void releaseCapacity(int reportCount) {
-        availableCount += reportCount;
+    void addHeldReports(int count) {
+        heldCount += count;
     }
 }

@@ -52,9 +52,7 @@ public final class ReportStream {
         return mergerInput == null ? 0 : mergerInput.getHeldCount();
     }
 
-    public long getHeldBytes() {
-        return mergerInput == null ? 0 : mergerInput.getHeldBytes();
-    }
+    
 
     public int getSession() {
         return session;
@@ -100,7 +98,7 @@ public final class ReportStream {
     }
 
     public boolean needsReplay() {
-        return needsNewerStatus || (nextSequence <= lastKnownSequence && hasCapacity());
+        return needsNewerStatus || (nextSequence <= lastKnownSequence && canReplay());
     }
 
     /** Returns the next report for the member, which grows while the stream makes progress. */
@@ -110,7 +108,7 @@ public final class ReportStream {
 
     /** Returns the first report to replay, or a number beyond the end if none can be delivered now. */
     public long getReplaySequence() {
-        return hasCapacity() ? nextSequence : NOT_OPEN;
+        return canReplay() ? nextSequence : NOT_OPEN;
     }
 
     /** Returns how many reports the stream can take at once, or 0 for any number. */
@@ -159,6 +157,10 @@ public final class ReportStream {
         if (mergerInput != null) {
             mergerInput.onReportsSkipped(link);
         }
+    }
+
+    private boolean canReplay() {
+        return output.hasCapacity() && (mergerInput == null || !mergerInput.isFull());
     }
 
     private boolean hasCapacity() {

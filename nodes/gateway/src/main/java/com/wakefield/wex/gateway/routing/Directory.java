@@ -1,5 +1,8 @@
 package com.wakefield.wex.gateway.routing;
 
+import static java.util.stream.Collectors.toCollection;
+import java.util.TreeSet;
+import java.util.Set;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.accounts.AccessProtocol;
 import com.wakefield.wex.config.accounts.Account;
@@ -107,14 +110,14 @@ public final class Directory {
     }
 
     /** Returns the sessions whose reports {@code account} receives. Those of a removed account remain its member's. */
-    public List<Integer> getReadableSessions(Account account) {
+    public Set<Integer> getReadableSessions(Account account) {
         if (account.protocol().isTrading()) {
-            return List.of(account.session());
+            return Set.of(account.session());
         }
         Stream<Integer> currentSessions = tradingAccountsByMember.getOrDefault(account.member(), List.of()).stream()
                 .map(Account::session);
         Stream<Integer> formerSessions = removedSessions.keySet().stream()
                 .filter(session -> account.member().equals(removedSessions.get(session)));
-        return Stream.concat(currentSessions, formerSessions).sorted().toList();
+        return Stream.concat(currentSessions, formerSessions).collect(toCollection(TreeSet::new));
     }
 }

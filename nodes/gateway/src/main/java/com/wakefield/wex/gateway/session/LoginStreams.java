@@ -1,5 +1,6 @@
 package com.wakefield.wex.gateway.session;
 
+import java.util.Set;
 import com.wakefield.wex.gateway.forwarding.PartitionClient;
 import com.wakefield.wex.gateway.reports.MemberOutput;
 import com.wakefield.wex.gateway.reports.ReportMerger;
@@ -57,13 +58,13 @@ final class LoginStreams {
             }
             statusHandler.accept(stream, status);
         });
-        List<Integer> sessions = member.getReadableSessions();
+        Set<Integer> sessions = member.getReadableSessions();
         if (sessions.size() > 1 && sessions.contains(session)) {
             added.setMergerInput(mergers.computeIfAbsent(
                             partition,
                             unused -> new ReportMerger(
                                     loop, output, member.getMergeBudget(), sessions.size() * partitionCount))
-                    .addInput(this::resumeStreams));
+                    .addInput(() -> partition.getReportRouter().resumeStream(added)));
         }
         streams.add(new RoutedStream(partition.getIndex(), partition.getReportRouter(), added));
         partition.getReportRouter().addStream(added);
@@ -114,9 +115,7 @@ final class LoginStreams {
     long getHeldBytes() {
         return mergers.isEmpty()
                 ? 0
-                : streams.stream()
-                        .mapToLong(routed -> routed.stream().getHeldBytes())
-                        .sum();
+                : mergers.values().stream().mapToLong(ReportMerger::getHeldBytes).sum();
     }
 
     SentReports copySentReports() {
@@ -169,5 +168,6 @@ final class LoginStreams {
         streams.forEach(routed -> routed.router().removeStream(routed.stream()));
         streams.clear();
         mergers.values().forEach(ReportMerger::close);
+        mergers.clear();
     }
 }

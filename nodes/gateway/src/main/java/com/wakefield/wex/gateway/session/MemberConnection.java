@@ -1,5 +1,6 @@
 package com.wakefield.wex.gateway.session;
 
+import java.util.Set;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -82,7 +83,7 @@ public final class MemberConnection implements ConnectionHandler {
     private final RequestMeter requestMeter;
     private final Connection connection;
     private final Account account;
-    private final List<Integer> readableSessions;
+    private final Set<Integer> readableSessions;
     private final ResumePositions resumePositions;
     private final OrderRequestDecoder requestDecoder;
     private final TimeRequestDecoder timeRequestDecoder = new TimeRequestDecoder();
@@ -145,7 +146,7 @@ public final class MemberConnection implements ConnectionHandler {
         return connections.getMergeBudget();
     }
 
-    List<Integer> getReadableSessions() {
+    Set<Integer> getReadableSessions() {
         return readableSessions;
     }
 

@@ -1,5 +1,6 @@
 package com.wakefield.wex.gateway.session;
 
+import java.util.Set;
 import com.wakefield.wex.gateway.reports.ReportStream;
 import com.wakefield.wex.gateway.session.ResumePoint.Outcome;
 import com.wakefield.wex.gateway.session.ResumePoint.StreamEnd;
@@ -17,7 +18,7 @@ import java.util.Map;
 final class ResumePositions {
     private record StreamKey(int session, int partition) {}
 
-    private final List<Integer> readableSessions;
+    private final Set<Integer> readableSessions;
     private final int partitionCount;
     private final int[] openingLoginNumbers;
     private final Map<StreamKey, Long> lastSequences = new HashMap<>();
@@ -27,7 +28,7 @@ final class ResumePositions {
     private long lastForkHistoryId;
 
     /** {@code acceptsVoidNotice} is whether the reader can get new reports under the numbers of void ones. */
-    ResumePositions(List<Integer> readableSessions, int partitionCount, boolean acceptsVoidNotice) {
+    ResumePositions(Set<Integer> readableSessions, int partitionCount, boolean acceptsVoidNotice) {
         this.acceptsVoidNotice = acceptsVoidNotice;
         this.lastLoginEpochs = new long[partitionCount];
         this.readableSessions = readableSessions;

@@ -44,6 +44,13 @@ class OverloadDelayTest {
         MATCHER
     }
 
+    private enum RoleChange {
+        CRASH,
+        PAUSE,
+        CUT,
+        HANDOVER
+    }
+
     private enum PausedNodes {
         GATEWAY,
         PRIMARY,
@@ -267,6 +274,50 @@ class OverloadDelayTest {
                         .filter(answer -> !answer.isAccepted())
                         .count())
                 .isZero();
+    }
+
+    /** The failure of the other backup makes the former primary the source of the reports. */
+    @ParameterizedTest
+    @EnumSource
+    void shouldAcceptTheNormalLoadAfterThePrimaryChangesInAnOverload(RoleChange change) {
+        limitCapacity(Bottleneck.SEQUENCER);
+        exchange.getReplicas(0).forEach(node -> exchange.getProcess(node).setReadCostNsPerByte(12));
+        NodeConfig formerPrimary = exchange.getPrimary(0);
+        exchange.getSimulation().schedule(MILLISECONDS.toNanos(10), () -> deposePrimary(formerPrimary, change));
+        sendOrders(2, 100);
+        exchange.resumePartition(0);
+        exchange.getSimulation().getNetwork().heal();
+        if (change == RoleChange.CRASH) {
+            exchange.start(formerPrimary);
+        }
+        exchange.waitUntil(() -> exchange.getBackups(0).contains(formerPrimary));
+        exchange.runForMs(1_000);
+        exchange.getBackups(0).stream()
+                .filter(node -> !node.equals(formerPrimary))
+                .forEach(node -> exchange.getProcess(node).crash());
+        exchange.runForMs(200);
+
+        sendOrders(3, 30);
+        sendOrders(0.5, 50);
+
+        assertThat(sendOrders(0.5, 50).stream()
+                        .filter(answer -> !answer.isAccepted())
+                        .count())
+                .isZero();
+    }
+
+    private void deposePrimary(NodeConfig primary, RoleChange change) {
+        SimulatedProcess process = exchange.getProcess(primary);
+        switch (change) {
+            case CRASH -> process.crash();
+            case PAUSE -> process.pause();
+            case CUT -> exchange.cutLinks(primary, exchange.getBackups(0));
+            case HANDOVER ->
+                process.execute(() -> ((ReplicaNode) exchange.getNode(primary))
+                        .getReplica()
+                        .startHandover(exchange.getReplicas(0)
+                                .indexOf(exchange.getBackups(0).get(0))));
+        }
     }
 
     private void checkAddedDelay(Bottleneck bottleneck, double loadFactor, ToLongFunction<Answer> delay) {

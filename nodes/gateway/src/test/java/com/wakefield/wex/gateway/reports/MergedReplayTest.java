@@ -43,16 +43,8 @@ class MergedReplayTest {
             }
         }
         traders.forEach(exchange::waitForAnswers);
-        ClusterConfig config = exchange.getConfig();
-        Account dropCopyAccount = config.getAccounts(AccessProtocol.DROP_COPY).get(0);
-        Stream<Account> tradingAccounts = config.getAccounts(AccessProtocol.NATIVE).stream()
-                .map(account -> new Account(
-                        account.session(), dropCopyAccount.member(), account.protocol(), account.credentials()));
-        exchange.getNode(exchange.getGateway(0))
-                .onConfigChange(config.withAccounts(Stream.concat(tradingAccounts, Stream.of(dropCopyAccount))
-                        .toList()));
 
-        TestMember dropCopy = exchange.logIn(dropCopyAccount.session(), 0);
+        TestMember dropCopy = exchange.logIn(exchange.assignAllSessionsToDropCopy(0), 0);
         // A replica replays 512 reports per millisecond.
         exchange.runForMs(250);
 

@@ -28,11 +28,7 @@ class ReportMergerTest {
 
     private final EventLoop loop =
             exchange.getSimulation().startProcess("merger").getLoop();
-    private final Connection link = loop.connect(
-            exchange.getGatewayEndpoints().get(0),
-            ConnectionOptions.INTERNAL,
-            exchange.getCredentials(1),
-            new IdleHandler());
+    private final Connection link = connectLink(exchange, loop);
     private final List<Long> releasedSequences = new ArrayList<>();
     private final ReportMerger merger = new ReportMerger(loop, new RecordingSink(), new MergeBudget(), 1);
 
@@ -87,6 +83,15 @@ class ReportMergerTest {
         assertThat(releasedSequences).containsExactly(1L, 2L);
     }
 
+    /** Returns a connection that stands for a link to a replica. */
+    static Connection connectLink(TestExchange exchange, EventLoop loop) {
+        return loop.connect(
+                exchange.getGatewayEndpoints().get(0),
+                ConnectionOptions.INTERNAL,
+                exchange.getCredentials(1),
+                new IdleHandler());
+    }
+
     private List<ReportMerger.Input> addCurrentInputs(int inputCount) {
         List<ReportMerger.Input> inputs = Stream.generate(() -> merger.addInput(() -> {}))
                 .limit(inputCount)
@@ -110,10 +115,7 @@ class ReportMergerTest {
     }
 
     private final class RecordingSink implements ReportSink {
-        @Override
-        public boolean hasCapacity() {
-            return true;
-        }
+        
 
         @Override
         public void send(Frame report) {

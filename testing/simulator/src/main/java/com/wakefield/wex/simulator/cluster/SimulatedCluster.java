@@ -34,19 +34,20 @@ public final class SimulatedCluster {
     private ClusterDay day = new ClusterDay(1, 1, TRADING_DAY);
 
     public SimulatedCluster(Simulation simulation, RunParameters parameters) {
-        this(simulation, parameters, UnaryOperator.identity());
+        this(simulation, parameters, UnaryOperator.identity(), UnaryOperator.identity());
     }
 
     public SimulatedCluster(
-            Simulation simulation, RunParameters parameters, UnaryOperator<List<Listing>> listingEditor) {
+            Simulation simulation, RunParameters parameters, UnaryOperator<List<Listing>> listingEditor, UnaryOperator<Account> accountEditor) {
         int partitionCount = parameters.nodeCounts().partitions();
         this.simulation = simulation;
         this.parameters = parameters;
         this.listings = Listings.assignPartitions(
                 listingEditor.apply(Listings.generate(parameters.symbolCount())), partitionCount);
-        // Without FIX sessions, every client reads exactly one stream per partition.
+        // Without FIX sessions, every stream that a drop copy reads has a trader.
         this.accounts = Accounts.generate(parameters.sessionCount(), simulation.getRandom()).stream()
                 .filter(account -> account.protocol() != AccessProtocol.FIX)
+                .map(accountEditor)
                 .toList();
         this.nodes = NodePlanner.planNodes(parameters.nodeCounts(), List.of("unassigned"), 1).stream()
                 .map(node -> new ClusterNode(this, simulation.getHost(node.name()), assignOwnHost(node, 1)))
