@@ -32,6 +32,8 @@
       description="Unused, like closedAgeMs."/>
     <field name="highestSentOrderId" id="9" type="OptionalInt64" sinceVersion="4" description="As in Login."/>
     <field name="loginFlags" id="10" type="OptionalUint8" sinceVersion="4" description="As in Login."/>
+    <field name="openingHistoryId" id="11" type="OptionalInt64" sinceVersion="5"
+      description="The newest history in the client's StreamSegments of this partition, or 0."/>
   </sbe:message>
 
   <sbe:message name="LoginRenewalInput" id="141" sinceVersion="4"
@@ -138,6 +140,8 @@
   <sbe:message name="DisconnectInput" id="41" description="Cancels a session's orders, unless it has logged in again.">
     <field name="session" id="1" type="int32"/>
     <field name="loginNumber" id="2" type="int32" description="The login whose grace period has ended."/>
+    <field name="defersRemoval" id="3" type="BooleanType" sinceVersion="5"
+      description="The orders stop trading, and only later steps remove them."/>
   </sbe:message>
 
   <sbe:message name="AuditInput" id="42" description="Follows a command's inputs. The payload is its UTF-8 text.">

@@ -85,8 +85,6 @@ final class ReportReader implements AutoCloseable {
             this.listener = listener;
         }
 
-        
-
         @Override
         public void send(Frame frame) {
             frame.decode(decoder);

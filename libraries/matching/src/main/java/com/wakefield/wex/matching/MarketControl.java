@@ -306,7 +306,8 @@ final class MarketControl {
     private void onDisconnect(DisconnectInputDecoder input) {
         Session session = state.findSession(input.session());
         if (session != null && session.isCurrentLogin(input.loginNumber())) {
-            massCanceler.cancelOpenOrders(List.of(session), Reason.DISCONNECTED);
+            massCanceler.cancelOpenOrders(
+                    List.of(session), null, Reason.DISCONNECTED, Booleans.decode(input.defersRemoval()));
         }
     }
 

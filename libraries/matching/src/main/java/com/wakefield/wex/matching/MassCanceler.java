@@ -63,7 +63,11 @@ public final class MassCanceler {
 
     /** Like {@link #cancelOpenOrders(List, Reason)}, but only in {@code book}, unless that is null. */
     void cancelOpenOrders(List<Session> sessions, @Nullable OrderBook book, Reason reason) {
-        boolean hasRunStep = false;
+        cancelOpenOrders(sessions, book, reason, false);
+    }
+
+    void cancelOpenOrders(List<Session> sessions, @Nullable OrderBook book, Reason reason, boolean defersRemoval) {
+        boolean hasRunStep = defersRemoval;
         for (Session session : sessions) {
             if (session.openOrderCount == 0) {
                 continue;

@@ -294,7 +294,7 @@ final class RandomJournal {
             case 4 -> ControlInputs.encodeKillSwitch(chooseValue(1, 2), cancelsOrders);
             case 5 ->
                 ControlInputs.encodeDisconnect(
-                        session, loginNumbers.getOrDefault(session, 0) - (cancelsOrders ? 0 : 1));
+                        session, loginNumbers.getOrDefault(session, 0) - (cancelsOrders ? 0 : 1), session % 2 == 0);
             case 6 -> ControlInputs.encodeAudit(random.nextLong(), "operator", "halt");
             case 7 ->
                 ControlInputs.encodeReferencePrice(random.nextInt(symbolCount + 2), middlePrice - random.nextInt(100));

@@ -1,12 +1,12 @@
 package com.wakefield.wex.gateway;
 
-import com.wakefield.wex.config.accounts.AccessProtocol;
 import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.admin.Operation;
 import com.wakefield.wex.admin.OperationRegistry;
 import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.client.StreamPosition;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.accounts.AccessProtocol;
 import com.wakefield.wex.config.accounts.Account;
 import com.wakefield.wex.config.accounts.Accounts;
 import com.wakefield.wex.config.accounts.MemberRules;

@@ -24,7 +24,7 @@ public final class TestMember implements SessionListener {
             long reportSequence,
             long previousOrderId,
             long matchId,
- long symbolSequence) {}
+            long symbolSequence) {}
 
     private final SimulatedProcess process;
     private final TradingSession session;
@@ -85,7 +85,7 @@ public final class TestMember implements SessionListener {
                 report.reportSequence(),
                 report.previousOrderId(),
                 report.matchId(),
- report.symbolSequence()));
+                report.symbolSequence()));
         reportListener.run();
     }
 

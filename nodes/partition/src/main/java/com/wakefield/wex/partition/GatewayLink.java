@@ -128,7 +128,7 @@ final class GatewayLink {
         return workCount;
     }
 
-    private static int checkSession(int session) {
+    static int checkSession(int session) {
         if (session < 1 || session > MarketRules.MAX_SESSION) {
             throw new ProtocolException("session " + session + " is outside the range 1 to " + MarketRules.MAX_SESSION);
         }

@@ -29,8 +29,10 @@ final class InputReceiver {
 
     private final Sequencer sequencer;
     private final LoginFilter loginFilter;
+    private final DisconnectMonitor disconnectMonitor;
     private final HeldOrders heldOrders;
     private final OrderInputDecoder orderDecoder = new OrderInputDecoder();
+    private final OrderInputDecoder heldOrderDecoder = new OrderInputDecoder();
     private final LoginInputDecoder loginDecoder = new LoginInputDecoder();
     private final AttributeDecoder attributes = new AttributeDecoder();
 
@@ -52,9 +54,11 @@ final class InputReceiver {
             Replica<PartitionState> replica,
             Sequencer sequencer,
             LoginFilter loginFilter,
+            DisconnectMonitor disconnectMonitor,
             BacklogMonitor backlog) {
-        this.heldOrders = new HeldOrders(backlog, this::append);
+        this.heldOrders = new HeldOrders(backlog, this::appendHeldOrder);
         this.loginFilter = loginFilter;
+        this.disconnectMonitor = disconnectMonitor;
         this.loop = loop;
 
         this.replica = replica;
@@ -120,7 +124,7 @@ final class InputReceiver {
             measureWaits(waitStartNs, socketArrivalNs);
         }
         if (!heldOrders.tryHold(input, recentWaitNs)) {
-            append(input, waitStartNs);
+            append(input, orderDecoder.session(), waitStartNs);
         }
     }
 
@@ -133,7 +137,10 @@ final class InputReceiver {
         CancelOnDisconnect.checkGracePeriodMs(input.decode(loginDecoder).cancelOnDisconnectMs());
         checkInput(input, loginDecoder.session(), input.getPayloadLength(loginDecoder));
         heldOrders.releaseAll();
-        append(replica.canAppend(epoch) ? loginFilter.filterInput(input, loginDecoder, link) : input);
+        append(
+                replica.canAppend(epoch) ? loginFilter.filterInput(input, loginDecoder, link) : input,
+                loginDecoder.session(),
+                loop.getNowNs());
     }
 
     // A malformed input must not be journaled: it would stop every replica, again at each replay.
@@ -151,14 +158,15 @@ final class InputReceiver {
         socketBusyNs = loop.getRunningClock().measureSinceNs(socketArrivalNs);
     }
 
-    private void append(Frame input) {
-        append(input, loop.getNowNs());
+    private void appendHeldOrder(Frame input) {
+        append(input, input.decode(heldOrderDecoder).session(), loop.getNowNs());
     }
 
-    private void append(Frame input, long waitStartNs) {
+    private void append(Frame input, int session, long waitStartNs) {
         long linkSequence = nextLinkSequence++;
         if (progress != null && replica.canAppend(epoch)) {
             sequencer.appendLinkInput(progress, linkSequence, input, waitStartNs);
+            disconnectMonitor.onInput(session);
         }
     }
 }

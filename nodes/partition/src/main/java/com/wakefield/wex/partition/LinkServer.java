@@ -144,7 +144,8 @@ final class LinkServer implements Acceptor {
                 follower.onFrame(connection, frame);
             } else if (frame.getType() == OpenLinkDecoder.TEMPLATE_ID) {
                 long linkId = frame.decode(new OpenLinkDecoder()).linkId();
-                InputReceiver receiver = new InputReceiver(loop, replica, sequencer, loginFilter, backlog);
+                InputReceiver receiver =
+                        new InputReceiver(loop, replica, sequencer, loginFilter, disconnectMonitor, backlog);
                 gatewayLink = new GatewayLink(loop, replica, connection, linkId, receiver, subscriptions);
                 gatewayLinks.add(gatewayLink);
                 // Otherwise a whole window would be read before the first of its entries is replicated.

@@ -35,7 +35,9 @@ final class LoginFilter {
             return false;
         }
         PartitionState state = replica.getDrainedStateMachine();
-        return state.getEngine().getLoginNumber(login.session()) > login.openingLoginNumber()
+        // A restore lowers the login numbers, but starts a history.
+        return (state.getEngine().getLoginNumber(login.session()) > login.openingLoginNumber()
+                        || state.getStreamHistories().hasLoginAfter(login.session(), login.openingHistoryId()))
                 && state.getClientLogins().getFirstLogin(login.session()).clientId() != login.clientId();
     }
 

@@ -282,7 +282,7 @@ public final class PartitionState implements StateMachine {
     private void logReports(ReportBatch batch, OutputAppender entryOutput) {
         byte[] frames = batch.getFrames();
         int length = batch.getLength();
-        
+
         for (int offset = 0; offset < length; offset += ReportBatch.getFrameLength(frames, offset)) {
             int session = ReportBatch.getSession(frames, offset);
             if (openBlocks.addReport(session, frames, offset)) {

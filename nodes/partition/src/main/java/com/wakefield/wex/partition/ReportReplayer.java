@@ -1,7 +1,6 @@
 package com.wakefield.wex.partition;
 
 import static java.util.Objects.requireNonNull;
-import java.util.Queue;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -15,11 +14,10 @@ import com.wakefield.wex.replication.consensus.Replica;
 import com.wakefield.wex.replication.log.OutputLog;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.IntConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
@@ -44,7 +42,8 @@ final class ReportReplayer {
 
     private static final long REPAIR_DELAY_NS = MILLISECONDS.toNanos(2);
 
-    private static final Comparator<Replay> REPLAY_ORDER = Comparator.comparingLong(replay -> replay.missingReportCount);
+    private static final Comparator<Replay> REPLAY_ORDER =
+            Comparator.comparingLong(replay -> replay.missingReportCount);
 
     private final EventLoop loop;
     private final Replica<PartitionState> replica;
@@ -62,7 +61,7 @@ final class ReportReplayer {
     private final Timer wakeUpTimer;
     private long nextBlockNs;
     private long decodedSequence;
-    
+
     private boolean loading;
 
     /** What the replays of one session share until {@link #cancelReplays}. */

@@ -178,7 +178,7 @@ final class Sequencer {
     }
 
     /** The loop's time, which an entry gets as its timestamp, must not advance after the limits are applied. */
-    private void journalBatch() {
+    void journalBatch() {
         if (batch.size() == 0) {
             return;
         }

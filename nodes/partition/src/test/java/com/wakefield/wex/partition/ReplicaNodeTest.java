@@ -1,5 +1,6 @@
 package com.wakefield.wex.partition;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,11 +13,13 @@ import com.wakefield.wex.config.cluster.NodePlanner;
 import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.config.cluster.SettingsTable;
 import com.wakefield.wex.config.market.Listing;
+import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.codec.ReplicaStatusDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportsSkippedDecoder;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
+import com.wakefield.wex.replication.consensus.Replica;
 import com.wakefield.wex.replication.segment.LogSizes;
 import com.wakefield.wex.testsupport.RecordedMetrics;
 import com.wakefield.wex.testsupport.SimulatedDisk;
@@ -26,6 +29,7 @@ import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.Connector;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.node.Node;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -42,6 +46,7 @@ class ReplicaNodeTest {
             NodePlanner.planNodes(new NodeCounts(1, 1, 0, List.of()), List.of("a", "b", "c"), 9000);
     private final Map<NodeConfig, ReplicaNode> nodes = new HashMap<>();
     private final Map<NodeConfig, SimulatedProcess> processes = new HashMap<>();
+    private int sessionCount = 2;
     private ClusterConfig config = createConfig(2027_01_08);
     private final List<NodeConfig> replicas = config.getReplicas(0);
 
@@ -95,6 +100,35 @@ class ReplicaNodeTest {
         getDisk(backup).flipBit("output-0000000000000000.log.zst", 100, 0);
 
         assertThat(replayReports(backup, 6000)).isEqualTo(liveReports);
+    }
+
+    /** While the link may be replaced, a search of all logins for each due session would take 4 billion steps. */
+    @Test
+    void shouldCancelForManyDisconnectedSessionsWithoutASearchPerSession() {
+        sessionCount = 30_000;
+        config = createConfig(2027_01_08);
+        processes.values().forEach(SimulatedProcess::crash);
+        replicas.forEach(this::startReplica);
+        simulation.runFor(Duration.ofSeconds(5));
+        NodeConfig primary = findReplica(Node.Role.PRIMARY);
+        TestLink link = connectLink(primary);
+        for (int session = 1; session <= sessionCount; session++) {
+            link.sendProtectedOrder(session, 1);
+            simulation.runFor(Duration.ofMillis(session % 100 == 0 ? 1 : 0));
+        }
+        simulation.runFor(Duration.ofSeconds(1));
+        Replica<?> replica = nodes.get(primary).getReplica();
+        MatchingEngine engine = ((PartitionState) replica.getDrainedStateMachine()).getEngine();
+        assertThat(engine.getOpenOrderCount(sessionCount)).isOne();
+        long startNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+
+        link.close();
+        simulation.runFor(Duration.ofMillis(300));
+
+        assertThat(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNs)
+                .as("CPU time in ns")
+                .isLessThan(SECONDS.toNanos(10));
+        waitUntil(() -> engine.getOpenOrderCount(sessionCount) == 0);
     }
 
     /** The status tells a gateway that its login is superseded, so that it delivers no answers of the successor. */
@@ -186,7 +220,7 @@ class ReplicaNodeTest {
                 SettingsTable.replaceValue(ClusterSettings.DEFAULTS, "snapshot_interval_bytes", "100000"),
                 nodeConfigs,
                 List.of(new Listing("ACME", Prices.UNITS_PER_DOLLAR, 1, 0)),
-                Accounts.generate(2, simulation.getRandom()),
+                Accounts.generate(sessionCount, simulation.getRandom()),
                 "secret");
     }
 

@@ -1,11 +1,13 @@
 package com.wakefield.wex.partition;
 
+import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
+import com.wakefield.wex.protocol.codec.LoginPresenceEncoder;
 import com.wakefield.wex.protocol.codec.OpenLinkEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.ReplicaStatusDecoder;
@@ -81,11 +83,36 @@ final class TestLink implements ConnectionHandler {
                 .loginToken(1);
     }
 
+    /** Sends a connected login with cancel on disconnect, and one order. */
+    void sendProtectedOrder(int session, int gracePeriodMs) {
+        connection
+                .append(new LoginPresenceEncoder())
+                .session(session)
+                .loginNumber(1)
+                .loginToken(session)
+                .connected(Booleans.encode(true));
+        connection
+                .append(new LoginInputEncoder())
+                .session(session)
+                .loginNumber(1)
+                .loginToken(session)
+                .cancelOnDisconnectMs(gracePeriodMs);
+        appendOrders(session, 1);
+    }
+
+    void close() {
+        connection.close();
+    }
+
     void sendOrders(int orderCount) {
         sendLogin(SESSION);
+        appendOrders(SESSION, orderCount);
+    }
+
+    private void appendOrders(int session, int orderCount) {
         OrderInputEncoder order = new OrderInputEncoder();
         UnsafeBuffer frame = Frame.allocate(order);
-        order.session(SESSION).loginNumber(1);
+        order.session(session).loginNumber(1);
         for (int orderId = 1; orderId <= orderCount; orderId++) {
             order.request()
                     .action(Action.ENTER)

@@ -1,12 +1,13 @@
 package com.wakefield.wex.simulator;
 
-import com.wakefield.wex.config.accounts.AccessProtocol;
 import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.client.StreamPosition;
 import com.wakefield.wex.client.TradingSession;
+import com.wakefield.wex.config.accounts.AccessProtocol;
 import com.wakefield.wex.config.accounts.Account;
 import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.config.cluster.Service;
+import com.wakefield.wex.protocol.LoginFlags;
 import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
@@ -108,7 +109,12 @@ public final class Member extends SupervisedProcess {
                         cluster.getDay().tradingDay(),
                         random.nextInt(4) == 0 ? ReplayStart.LOGIN : ReplayStart.START_OF_DAY,
                         resumes ? getNewestSession().getSession().getStreamPositions() : List.of())
-                .withHighestSentOrderId(highestSentOrderId);
+                .withHighestSentOrderId(highestSentOrderId)
+                // A later process must be able to displace an earlier one.
+                .withLoginFlags(
+                        sessions.isEmpty() && !account.protocol().isTrading()
+                                ? LoginFlags.REJECT_IF_IN_USE
+                                : LoginFlags.NONE);
         String historyName = getName() + "#" + sessions.size();
         sessions.add(new RecordedSession(cluster, process, historyName, account.session(), options, this::onReport));
         sessionProcess = process;
@@ -152,7 +158,10 @@ public final class Member extends SupervisedProcess {
 
     /** A delayed login of an earlier process can also take the session from a later one, which then starts again. */
     private void onFailure(String historyName, RuntimeException failure) {
-        if (sessions.size() == 1 || !String.valueOf(failure.getMessage()).contains("another login took over")) {
+        String message = String.valueOf(failure.getMessage());
+        if (sessions.size() == 1
+                || !(message.contains("another login took over")
+                        || message.endsWith(TradingSession.SESSION_IN_USE_CAUSE))) {
             throw new AssertionError(historyName + " failed: " + failure, failure);
         }
         RunLog.record(historyName, "client: superseded by another login");

@@ -1,10 +1,10 @@
 package com.wakefield.wex.simulator;
 
-import com.wakefield.wex.config.accounts.Account;
-import com.wakefield.wex.config.accounts.AccessProtocol;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.wakefield.wex.config.accounts.AccessProtocol;
+import com.wakefield.wex.config.accounts.Account;
 import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.config.market.MarketCommand;
 import com.wakefield.wex.simulator.cluster.Choices;
@@ -64,7 +64,10 @@ final class RandomScenario {
             RunLog.trace("simulator", parameters);
             try (simulation) {
                 EarlierDays earlierDays = new EarlierDays(new SimulatedCluster(
-                        simulation, parameters, listings -> hasAuctions ? AuctionDay.addBands(listings) : listings, RandomScenario::assignMember));
+                        simulation,
+                        parameters,
+                        listings -> hasAuctions ? AuctionDay.addBands(listings) : listings,
+                        RandomScenario::assignMember));
                 int dayCount = Choices.pick(simulation.getRandom(), List.of(0, 0, 0, 1, 1, 2, 3));
                 new RandomScenario(simulation, earlierDays.runDays(dayCount)).runPhases(hasAuctions);
                 earlierDays.verifyPastJournals();

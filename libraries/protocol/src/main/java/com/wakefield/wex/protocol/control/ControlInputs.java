@@ -99,8 +99,13 @@ public final class ControlInputs {
     }
 
     public static DirectBuffer encodeDisconnect(int session, int loginNumber) {
+        return encodeDisconnect(session, loginNumber, false);
+    }
+
+    public static DirectBuffer encodeDisconnect(int session, int loginNumber, boolean defersRemoval) {
         return encodeInput(
-                new DisconnectInputEncoder(), input -> input.session(session).loginNumber(loginNumber));
+                new DisconnectInputEncoder(),
+                input -> input.session(session).loginNumber(loginNumber).defersRemoval(Booleans.encode(defersRemoval)));
     }
 
     /** Encodes the record that completes a command. {@code operatorName} has at most 32 bytes in UTF-8. */

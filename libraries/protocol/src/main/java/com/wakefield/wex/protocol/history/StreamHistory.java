@@ -106,6 +106,14 @@ public record StreamHistory(List<Segment> segments) {
                 .toList();
     }
 
+    /** Returns the history that an entry of {@code epoch} belongs to, or {@link History#NO_ID}. */
+    public long getHistoryIdAt(long epoch) {
+        return segments.stream()
+                .filter(segment -> segment.epoch() <= epoch)
+                .map(Segment::historyId)
+                .reduce(History.NO_ID, (earlier, later) -> later);
+    }
+
     /** Returns whether a history has started after {@code epoch}. */
     public boolean hasHistoryAfter(long epoch) {
         return IntStream.range(1, size())

@@ -25,7 +25,7 @@ public final class PartitionLogins {
         this.forwarder = forwarder;
     }
 
-    /** Tells this and every later primary that a trading login is connected, until {@link #closeLogin}. */
+    /** Tells this and every later primary that a login is connected, until {@link #closeLogin}. */
     public void addConnectedLogin(LoginId login, SessionInUseListener listener) {
         connectedLogins.put(login, listener);
         sendPresence(login, true);

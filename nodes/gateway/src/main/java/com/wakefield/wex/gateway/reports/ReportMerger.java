@@ -1,6 +1,5 @@
 package com.wakefield.wex.gateway.reports;
 
-import java.util.Set;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.ClockStepDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
@@ -10,12 +9,11 @@ import com.wakefield.wex.transport.Timer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -25,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * Merges a drop copy's streams of one partition, so that each symbol's events leave in their order.
  *
  * <p>A stream is <i>current</i> if it has every report that the link with the live reports has announced, and otherwise
- * <i>lagging</i>. The <i>watermark</i> is the earliest time that a lagging stream has reached. An announced event before
- * the watermark has all its predecessors here. Events of one time leave by their symbol sequences.
+ * <i>lagging</i>. The <i>watermark</i> is the earliest time that a lagging stream has reached. An announced event
+ * before the watermark has all its predecessors here. Events of one time leave by their symbol sequences.
  *
  * <p>The work per report is logarithmic in the number of streams. Each stream holds a bounded number of reports, except
  * those of the watermark's time, whose number the replicas bound with clock steps. See journal/drop-copy-merge.md.
@@ -58,8 +56,8 @@ public final class ReportMerger {
     private final List<Input> inputs = new ArrayList<>();
 
     /** The inputs that hold reports, except those whose first awaits an event of another input. */
-    private final PriorityQueue<Input> readyInputs =
-            new PriorityQueue<>(Comparator.comparing(input -> input.reports.getFirst().getReleaseTime()));
+    private final PriorityQueue<Input> readyInputs = new PriorityQueue<>(
+            Comparator.comparing(input -> input.reports.getFirst().getReleaseTime()));
 
     private final TreeSet<Input> laggingInputs = new TreeSet<>(NEWEST_TIME_ORDER);
     private final TreeSet<Input> fullInputs = new TreeSet<>(NEWEST_TIME_ORDER);

@@ -52,8 +52,6 @@ public final class ReportStream {
         return mergerInput == null ? 0 : mergerInput.getHeldCount();
     }
 
-    
-
     public int getSession() {
         return session;
     }

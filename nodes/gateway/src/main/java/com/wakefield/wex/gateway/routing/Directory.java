@@ -1,8 +1,7 @@
 package com.wakefield.wex.gateway.routing;
 
 import static java.util.stream.Collectors.toCollection;
-import java.util.TreeSet;
-import java.util.Set;
+
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.accounts.AccessProtocol;
 import com.wakefield.wex.config.accounts.Account;
@@ -13,6 +12,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongHashSet;

@@ -180,7 +180,7 @@ public final class ReplicaLink implements ConnectionHandler {
     }
 
     /** Returns the last of this gateway's inputs that the replica has acknowledged. */
-    long getAcknowledgedSequence() {
+    public long getAcknowledgedSequence() {
         return acknowledgedSequence;
     }
 

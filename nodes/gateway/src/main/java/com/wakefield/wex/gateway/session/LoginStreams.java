@@ -1,6 +1,5 @@
 package com.wakefield.wex.gateway.session;
 
-import java.util.Set;
 import com.wakefield.wex.gateway.forwarding.PartitionClient;
 import com.wakefield.wex.gateway.reports.MemberOutput;
 import com.wakefield.wex.gateway.reports.ReportMerger;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -104,6 +104,16 @@ final class LoginStreams {
         return true;
     }
 
+    /** Voids the member's reports of the sessions that a restore has removed, and returns true, if it can have. */
+    boolean tryVoidRemovedStreams(int partition, ReportStream ownStream) {
+        ResumePositions positions = member.getResumePositions();
+        if (!positions.hasOnlyLostRemovedStreams(partition, ownStream.getHistory())) {
+            return false;
+        }
+        positions.listVoidSessions(partition).forEach(session -> sendVoidNotice(session, partition, 0));
+        return true;
+    }
+
     /** Asks for the status of each stream of {@code partition} that is not open. */
     void requestStatuses(PartitionClient partition) {
         streams.stream()
@@ -115,7 +125,9 @@ final class LoginStreams {
     long getHeldBytes() {
         return mergers.isEmpty()
                 ? 0
-                : mergers.values().stream().mapToLong(ReportMerger::getHeldBytes).sum();
+                : mergers.values().stream()
+                        .mapToLong(ReportMerger::getHeldBytes)
+                        .sum();
     }
 
     SentReports copySentReports() {

@@ -1,6 +1,5 @@
 package com.wakefield.wex.gateway.session;
 
-import java.util.Set;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -52,6 +51,7 @@ import com.wakefield.wex.transport.liveness.Timeouts;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,6 +92,7 @@ public final class MemberConnection implements ConnectionHandler {
     private @Nullable MemberLogin login;
     private @Nullable Timer disconnectTimer;
     private boolean isRefused;
+    private boolean isVerifyingConfig;
     private boolean isLoginClosed;
     private boolean forwardsQueries;
     private boolean hasSentQuery;
@@ -122,8 +123,7 @@ public final class MemberConnection implements ConnectionHandler {
         this.connection = connection;
         this.account = account;
         this.readableSessions = directory.getReadableSessions(account);
-        this.resumePositions = new ResumePositions(
-                readableSessions, partitions.size(), !account.protocol().isFix());
+        this.resumePositions = new ResumePositions(readableSessions, partitions.size(), account.protocol());
     }
 
     Connection getConnection() {
@@ -164,6 +164,10 @@ public final class MemberConnection implements ConnectionHandler {
 
     ResumePositions getResumePositions() {
         return resumePositions;
+    }
+
+    boolean isVerifyingConfig() {
+        return isVerifyingConfig;
     }
 
     boolean hasLogin() {
@@ -341,6 +345,10 @@ public final class MemberConnection implements ConnectionHandler {
             rejectByConfig(LoginRejectReason.WRONG_TRADING_DAY);
         } else if (loginLimiter.admitLogin(connection, account.session(), request.loginNumber())) {
             sendSiteToken();
+            if (resumePositions.hasRemovedStreams()) {
+                isVerifyingConfig = true;
+                verifyConfig(LoginRejectReason.INVALID_RESUME_POSITION, () -> isVerifyingConfig = false);
+            }
             login = new MemberLogin(
                     loop,
                     directory,
@@ -370,9 +378,13 @@ public final class MemberConnection implements ConnectionHandler {
     /** A rejection is final, so it must not rest on a configuration that may be out of date. */
     private void rejectByConfig(LoginRejectReason reason) {
         isRefused = true;
+        verifyConfig(reason, () -> reject(reason, 0));
+    }
+
+    private void verifyConfig(LoginRejectReason reason, Runnable onVerified) {
         connections.getRefusalVerifier().verifyRefusal(isFinal -> {
             if (isFinal) {
-                reject(reason, 0);
+                onVerified.run();
             } else {
                 connection.disconnect(
                         DisconnectReason.CLOSED,

@@ -10,6 +10,7 @@ import com.wakefield.wex.gateway.reports.ReportStream;
 import com.wakefield.wex.gateway.reports.RequestMeter.LoginMeter;
 import com.wakefield.wex.gateway.reports.SentReports;
 import com.wakefield.wex.gateway.routing.Directory;
+import com.wakefield.wex.protocol.LoginFlags;
 import com.wakefield.wex.protocol.PartitionLists;
 import com.wakefield.wex.protocol.codec.FixPartitionMassCancelDecoder;
 import com.wakefield.wex.protocol.codec.GatewayQueryEncoder;
@@ -62,6 +63,12 @@ public final class MemberLogin {
     private final SessionRoute[] routes;
     private final ResumeCheck[] resumeChecks;
 
+    /** By partition. They precede a login that must not displace another, so that a refusal has no effect anywhere. */
+    private final LoginProbe[] inUseProbes;
+
+    /** By partition. They follow a login that is not confirmed in time, and show whether it never will be. */
+    private final LoginProbe[] effectProbes;
+
     /** By partition, the applied position of the status that confirmed this login. */
     private final long[] loginPositions;
 
@@ -96,6 +103,8 @@ public final class MemberLogin {
         this.output = new MemberOutput(loop, member.getConnection(), id.session(), meter, streams::resumeStreams);
         this.routes = new SessionRoute[partitions.size()];
         this.resumeChecks = new ResumeCheck[partitions.size()];
+        this.inUseProbes = new LoginProbe[partitions.size()];
+        this.effectProbes = new LoginProbe[partitions.size()];
         this.loginPositions = new long[partitions.size()];
         this.phaseDeadlineNs = startNs + Timeouts.DEFAULTS.settlingTimeNs();
         this.requestRouter =
@@ -191,17 +200,18 @@ public final class MemberLogin {
     private void addPartition(PartitionClient partition) {
         int index = partition.getIndex();
         routes[index] = new SessionRoute(loop, partition, output, id);
-        if (isTrading) {
-            partition.getLogins().addConnectedLogin(id, this::onSessionInUse);
-        } else {
-            for (int session : member.getReadableSessions()) {
-                streams.addStream(
-                        partition, output, session, (stream, status) -> onCopiedStatus(index, stream, status));
-            }
-        }
+        partition.getLogins().addConnectedLogin(id, this::onSessionInUse);
+        inUseProbes[index] = new LoginProbe(partition, id, LoginFlags.REJECT_IF_IN_USE);
+        effectProbes[index] = new LoginProbe(partition, id, LoginFlags.NONE);
         ReportStream ownStream = streams.addStream(
                 partition, output, id.session(), (stream, status) -> onOwnStatus(index, stream, status));
-        resumeChecks[index] = new ResumeCheck(partition, ownStream, member.getResumePositions(), id.token());
+        resumeChecks[index] = new ResumeCheck(partition, ownStream, member.getResumePositions(), id);
+        if (!isTrading) {
+            for (int session : member.getReadableSessions()) {
+                resumeChecks[index].addStream(streams.addStream(
+                        partition, output, session, (stream, status) -> onCopiedStatus(index, stream, status)));
+            }
+        }
     }
 
     // A status with a lower login number comes from a replica that has not applied this login yet.
@@ -213,10 +223,12 @@ public final class MemberLogin {
             member.reject(
                     isConfirmed ? LoginRejectReason.SUPERSEDED : LoginRejectReason.STALE_LOGIN_NUMBER,
                     status.loginNumber());
-        } else if (!resumeChecks[partition].checkStatus(status)) {
+        } else if (!resumeChecks[partition].checkOwnStatus(status)) {
             rejectPosition(partition, stream, status.loginNumber());
         } else if (status.loginToken() == id.token() && !isConfirmed) {
             confirmPartition(partition, stream, status);
+        } else if (!isConfirmed && effectProbes[partition].precedes(status)) {
+            disconnect("the login has had no effect in partition " + partition + "; log in again");
         }
         advancePhase();
     }
@@ -234,8 +246,10 @@ public final class MemberLogin {
         if (isTrading) {
             meter.onLoginConfirmed(partition, status.lastReportSequence());
             openStream(partition, stream, status);
-        } else {
+        } else if (streams.tryVoidRemovedStreams(partition, stream)) {
             streams.requestStatuses(partitions.get(partition));
+        } else {
+            rejectPosition(partition, stream, id.number());
         }
         requestRouter.resolveCancels(partition);
         routes[partition].confirm(status);
@@ -243,6 +257,10 @@ public final class MemberLogin {
 
     /** A drop copy's resume position can be judged only by a replica that has applied all that preceded its login. */
     private void onCopiedStatus(int partition, ReportStream stream, SessionStatusDecoder status) {
+        if (!resumeChecks[partition].checkCopiedStatus(stream, status)) {
+            rejectPosition(partition, stream, id.number());
+            return;
+        }
         if (stream.isOpen() || !routes[partition].isConfirmed()) {
             return;
         }
@@ -276,15 +294,34 @@ public final class MemberLogin {
     private void poll() {
         if (phase == Phase.CHECKING_POSITIONS) {
             Arrays.stream(resumeChecks).forEach(ResumeCheck::poll);
+        } else if (phase == Phase.ACCEPTED) {
+            probeUnconfirmedPartitions();
         }
         advancePhase();
     }
 
+    /** A primary's refusal can be lost with its link. */
+    private void probeUnconfirmedPartitions() {
+        for (PartitionClient partition : partitions) {
+            if (!routes[partition.getIndex()].isConfirmed()) {
+                pollTimer.schedule(Timeouts.DEFAULTS.settlingTimeNs());
+                if (effectProbes[partition.getIndex()].poll()) {
+                    streams.requestStatuses(partition);
+                }
+            }
+        }
+    }
+
+    private boolean isChecked(int partition) {
+        boolean isFree = !LoginFlags.rejectsIfInUse(flags) || inUseProbes[partition].pollPrimary();
+        return isFree && resumeChecks[partition].isValid();
+    }
+
     private void advancePhase() {
-        if (!member.getConnection().isOpen()) {
+        if (!member.getConnection().isOpen() || member.isVerifyingConfig()) {
             return;
         }
-        if (phase == Phase.CHECKING_POSITIONS && isPhaseComplete(index -> resumeChecks[index].isValid())) {
+        if (phase == Phase.CHECKING_POSITIONS && isPhaseComplete(this::isChecked)) {
             phase = Phase.AWAITING_CONFIRMATIONS;
             phaseDeadlineNs = loop.getNowNs() + Timeouts.DEFAULTS.settlingTimeNs();
             partitions.forEach(this::submitInput);
@@ -303,13 +340,17 @@ public final class MemberLogin {
                         id.encodeInput(input -> input.cancelOnDisconnectMs(gracePeriodMs)
                                 .openingLoginNumber(
                                         member.getResumePositions().getOpeningLoginNumber(partition.getIndex()))
+                                .openingHistoryId(member.getResumePositions().getOpeningHistoryId(partition.getIndex()))
                                 .highestSentOrderId(highestSentOrderId)
                                 .loginFlags((short) inputFlags)));
     }
 
     private boolean isPhaseComplete(IntPredicate hasAnswered) {
+        // Each partition is tested, since that can start its probe.
         return partitions.stream()
-                .allMatch(partition -> hasAnswered.test(partition.getIndex()) || mayProceedWithout(partition));
+                        .filter(partition -> !hasAnswered.test(partition.getIndex()) && !mayProceedWithout(partition))
+                        .count()
+                == 0;
     }
 
     /** A primary that responds but has not answered in time does not delay trading on the other partitions. */
@@ -317,6 +358,7 @@ public final class MemberLogin {
         return switch (partition.getLocator().getReachability()) {
             case REACHED ->
                 !resumeChecks[partition.getIndex()].isReportMissing()
+                        && !(phase == Phase.CHECKING_POSITIONS && LoginFlags.rejectsIfInUse(flags))
                         && loop.getNowNs() >= phaseDeadlineNs
                         && partition.getLocator().getReachedDurationNs() >= Timeouts.DEFAULTS.settlingTimeNs();
             case UNKNOWN -> false;
@@ -333,6 +375,9 @@ public final class MemberLogin {
     private void acceptLogin() {
         phase = Phase.ACCEPTED;
         pollTimer.cancel();
+        if (!Arrays.stream(routes).allMatch(SessionRoute::isConfirmed)) {
+            pollTimer.schedule(Timeouts.DEFAULTS.settlingTimeNs());
+        }
         streams.onLoginAccepted();
         DirectBuffer unconfirmedPartitions = PartitionLists.encode(IntStream.range(0, routes.length)
                 .filter(index -> !routes[index].isConfirmed())

@@ -7,93 +7,145 @@ import com.wakefield.wex.gateway.session.ResumePoint.Outcome;
 import com.wakefield.wex.protocol.LoginFlags;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 /**
- * Finds out, before a login is journaled, whether it may resume in one partition from the report that it names. A
- * replica that lacks the report may only be behind. That is ruled out once it has applied a <i>barrier</i>: an input
- * without effect that was forwarded after the login arrived.
+ * Finds out, before a login is journaled, whether it may resume in one partition from the reports that it names. A
+ * replica that lacks one may only be behind. That is ruled out once it has applied a {@link LoginProbe}.
+ *
+ * <p>The status of the account's own stream tells when the account last logged in, which applies to all its positions.
  */
 final class ResumeCheck {
-    private static final long UNKNOWN = Long.MAX_VALUE;
-
     private final PartitionClient partition;
-    private final ReportStream stream;
+    private final ReportStream ownStream;
     private final ResumePositions positions;
     private final long loginToken;
     private final int openingLoginNumber;
-    private boolean valid;
-    private boolean needsBarrier;
-    private long barrierSequence = UNKNOWN;
-    private long barrierPosition = UNKNOWN;
+    private final LoginProbe probe;
 
-    ResumeCheck(PartitionClient partition, ReportStream stream, ResumePositions positions, long loginToken) {
+    /** The streams whose positions are not known to be valid, the account's own first. */
+    private final Set<ReportStream> uncheckedStreams = new LinkedHashSet<>();
+
+    private boolean hasOwnStatus;
+    private boolean isOwnStatusCurrent;
+    private boolean isReportMissing;
+    private boolean hasRequestedStatuses;
+
+    ResumeCheck(PartitionClient partition, ReportStream ownStream, ResumePositions positions, LoginId login) {
         this.positions = positions;
-        this.loginToken = loginToken;
+        this.loginToken = login.token();
         this.partition = partition;
-        this.stream = stream;
-        long reportSequence = positions.getLastSequence(stream.getSession(), partition.getIndex(), 0);
+        this.ownStream = ownStream;
         this.openingLoginNumber = positions.getOpeningLoginNumber(partition.getIndex());
-        this.valid = reportSequence == 0 && openingLoginNumber == 0;
+        this.probe = new LoginProbe(partition, login, LoginFlags.NONE);
+        if (openingLoginNumber != 0 || positions.hasRemovedStreams()) {
+            uncheckedStreams.add(ownStream);
+        }
+        addStream(ownStream);
     }
 
-    /** Returns whether the replicas that have answered lack the report. */
+    /** Call this for each stream that a drop copy reads. */
+    void addStream(ReportStream stream) {
+        if (positions.getLastSequence(stream.getSession(), partition.getIndex(), 0) != 0) {
+            uncheckedStreams.add(stream);
+        }
+    }
+
+    /** Returns whether the replicas that have answered lack a report. */
     boolean isReportMissing() {
-        return needsBarrier;
+        return isReportMissing && !isValid();
     }
 
     boolean isValid() {
-        return valid;
+        return uncheckedStreams.isEmpty();
     }
 
-    /** Returns the {@link LoginFlags} that follow from the position, for a login with {@code replayStart}. */
+    /** Returns the {@link LoginFlags} that follow from the positions, for a login with {@code replayStart}. */
     int computeLoginFlags(ReplayStart replayStart) {
-        boolean skipsReports = replayStart == ReplayStart.LOGIN
-                && positions.getLastSequence(stream.getSession(), partition.getIndex(), -1) < 0;
+        boolean skipsReports = replayStart == ReplayStart.LOGIN && !positions.hasPosition(partition.getIndex());
         return (skipsReports ? LoginFlags.SKIP_REPORTS : LoginFlags.NONE)
-                | (valid ? LoginFlags.NONE : LoginFlags.UNCHECKED_POSITION);
-    }
-
-    /** Returns whether another client has logged in since the partition last confirmed a login of {@code clientId}. */
-    boolean showsTakeover(SessionStatusDecoder status, long clientId) {
-        return openingLoginNumber != 0 && status.loginNumber() > openingLoginNumber && status.clientId() != clientId;
+                | (isValid() ? LoginFlags.NONE : LoginFlags.UNCHECKED_POSITION);
     }
 
     /**
-     * Returns false if {@code status} proves that the position is invalid. A login that has outlasted a cold election
-     * is journaled again, because the account's next position may be of the new history.
+     * Returns whether another client has logged in since the partition last confirmed a login of {@code clientId}. A
+     * restore lowers the login numbers, but starts a history that this client does not know.
      */
-    boolean checkStatus(SessionStatusDecoder status) {
+    boolean showsTakeover(SessionStatusDecoder status, long clientId) {
+        return openingLoginNumber != 0
+                && status.clientId() != clientId
+                && (status.loginNumber() > openingLoginNumber
+                        || positions.lacksHistory(
+                                partition.getIndex(), ownStream.getHistory().getHistoryIdAt(status.loginEpoch())));
+    }
+
+    /**
+     * Returns false if {@code status} proves that a position is invalid. A login that has outlasted a cold election is
+     * journaled again, because the account's next position may be of the new history.
+     */
+    boolean checkOwnStatus(SessionStatusDecoder status) {
         boolean isOwnLogin = status.loginToken() == loginToken;
         long earlierEpoch = openingLoginNumber == status.loginNumber() ? status.loginEpoch() : status.resumeEpoch();
         positions.setLastLoginEpoch(partition.getIndex(), isOwnLogin ? status.previousLoginEpoch() : earlierEpoch);
-        valid = valid
-                || positions
-                                .resolvePosition(partition.getIndex(), stream, status, 0)
-                                .outcome()
-                        != Outcome.REJECT;
+        hasOwnStatus = true;
+        isOwnStatusCurrent = probe.precedes(status);
+
+        boolean mayBeValid = !uncheckedStreams.contains(ownStream)
+                || recordResult(
+                        ownStream,
+                        status,
+                        isPositionValid(ownStream, status)
+                                && positions.hasOnlyLostRemovedStreams(partition.getIndex(), ownStream.getHistory()));
         if (isOwnLogin
-                && valid
-                && stream.getHistory().hasHistoryAfter(status.loginEpoch())
-                && !partition.tryRenewLogin(stream.getSession())) {
-            stream.requestNewerStatus();
+                && isValid()
+                && ownStream.getHistory().hasHistoryAfter(status.loginEpoch())
+                && !partition.tryRenewLogin(ownStream.getSession())) {
+            ownStream.requestNewerStatus();
         }
-        needsBarrier = !valid;
-        return valid || status.appliedPosition() < barrierPosition;
+        return mayBeValid;
     }
 
-    /** Takes the next step towards a status that decides. */
+    /** Like {@link #checkOwnStatus}, for a stream that a drop copy reads. */
+    boolean checkCopiedStatus(ReportStream stream, SessionStatusDecoder status) {
+        if (!uncheckedStreams.contains(stream)) {
+            return true;
+        }
+        if (!hasOwnStatus) {
+            stream.requestNewerStatus();
+            return true;
+        }
+        boolean mayBeValid = recordResult(stream, status, isPositionValid(stream, status));
+        if (isValid()) {
+            // The login may have been journaled unchecked, and then needs its renewal.
+            partition.getReportRouter().requestStatus(ownStream);
+        }
+        return mayBeValid;
+    }
+
+    /** Takes the next step towards the statuses that decide. */
     void poll() {
-        if (!needsBarrier) {
-            return;
+        if (isReportMissing() && probe.poll() && !hasRequestedStatuses) {
+            hasRequestedStatuses = true;
+            partition.getReportRouter().requestStatus(ownStream);
+            uncheckedStreams.forEach(partition.getReportRouter()::requestStatus);
         }
-        if (barrierSequence == UNKNOWN && partition.hasResponsivePrimary()) {
-            LoginId staleLogin = new LoginId(stream.getSession(), 0, 0, 0);
-            barrierSequence =
-                    partition.getForwarder().forwardLogin(stream.getSession(), staleLogin.encodeInput(input -> {}));
-        } else if (partition.getForwarder().isAcknowledged(barrierSequence)) {
-            barrierPosition = Math.min(
-                    barrierPosition, partition.getLocator().getObservedEntry().position());
-            partition.getReportRouter().requestStatus(stream);
+    }
+
+    private boolean isPositionValid(ReportStream stream, SessionStatusDecoder status) {
+        return positions
+                        .resolvePosition(partition.getIndex(), stream, status, 0)
+                        .outcome()
+                != Outcome.REJECT;
+    }
+
+    private boolean recordResult(ReportStream stream, SessionStatusDecoder status, boolean isValid) {
+        if (isValid) {
+            uncheckedStreams.remove(stream);
+            return true;
         }
+        isReportMissing = true;
+        hasRequestedStatuses = false;
+        return !isOwnStatusCurrent || !probe.precedes(status);
     }
 }

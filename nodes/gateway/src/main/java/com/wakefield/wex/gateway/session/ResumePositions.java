@@ -1,6 +1,6 @@
 package com.wakefield.wex.gateway.session;
 
-import java.util.Set;
+import com.wakefield.wex.config.accounts.AccessProtocol;
 import com.wakefield.wex.gateway.reports.ReportStream;
 import com.wakefield.wex.gateway.session.ResumePoint.Outcome;
 import com.wakefield.wex.gateway.session.ResumePoint.StreamEnd;
@@ -9,42 +9,69 @@ import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.ResumeStreamDecoder;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import com.wakefield.wex.protocol.codec.StreamSegmentsDecoder;
+import com.wakefield.wex.protocol.history.History;
 import com.wakefield.wex.protocol.history.StreamHistory;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
 
 /** Where a member asks each of its streams to start. */
 final class ResumePositions {
+    /** Bounds the memory of a login that names sessions which it may not read. */
+    private static final int MAX_REMOVED_STREAM_COUNT = 65_536;
+
     private record StreamKey(int session, int partition) {}
+
+    /** A position in a session that the configuration lacks. {@code historyId} is the newest that the member knows. */
+    private record RemovedStream(long lastSequence, long historyId) {}
 
     private final Set<Integer> readableSessions;
     private final int partitionCount;
     private final int[] openingLoginNumbers;
     private final Map<StreamKey, Long> lastSequences = new HashMap<>();
     private final Map<StreamKey, StreamHistory> histories = new HashMap<>();
+    private final Map<StreamKey, RemovedStream> removedStreams = new LinkedHashMap<>();
+    private final Int2ObjectHashMap<LongHashSet> historyIdsByPartition = new Int2ObjectHashMap<>();
+    private final BitSet resumedPartitions = new BitSet();
+    private final long[] openingHistoryIds;
     private final long[] lastLoginEpochs;
     private final boolean acceptsVoidNotice;
+    private final boolean acceptsRemovedStreams;
     private long lastForkHistoryId;
 
-    /** {@code acceptsVoidNotice} is whether the reader can get new reports under the numbers of void ones. */
-    ResumePositions(Set<Integer> readableSessions, int partitionCount, boolean acceptsVoidNotice) {
-        this.acceptsVoidNotice = acceptsVoidNotice;
+    ResumePositions(Set<Integer> readableSessions, int partitionCount, AccessProtocol protocol) {
+        // A FIX shard cannot take new reports under the numbers of void ones.
+        this.acceptsVoidNotice = !protocol.isFix();
+        this.acceptsRemovedStreams = protocol == AccessProtocol.DROP_COPY;
+        this.openingHistoryIds = new long[partitionCount];
         this.lastLoginEpochs = new long[partitionCount];
         this.readableSessions = readableSessions;
         this.partitionCount = partitionCount;
         this.openingLoginNumbers = new int[partitionCount];
     }
 
-    /** Records a position and returns true, unless it is negative or names a stream that the member may not read. */
+    /**
+     * Records a position and returns true, unless it is negative or names a stream that the member may not read. A
+     * restore can have removed a session of a drop copy's member.
+     */
     boolean add(ResumeStreamDecoder resume) {
-        if (resume.lastReportSequence() < 0
-                || resume.partition() >= partitionCount
-                || !readableSessions.contains(resume.session())) {
+        if (resume.lastReportSequence() < 0 || resume.partition() >= partitionCount) {
             return false;
         }
         StreamKey key = new StreamKey(resume.session(), resume.partition());
-        lastSequences.put(key, resume.lastReportSequence());
+        if (readableSessions.contains(resume.session())) {
+            lastSequences.put(key, resume.lastReportSequence());
+            resumedPartitions.set(resume.partition());
+        } else if (acceptsRemovedStreams && removedStreams.size() < MAX_REMOVED_STREAM_COUNT) {
+            removedStreams.put(key, new RemovedStream(resume.lastReportSequence(), History.NO_ID));
+        } else {
+            return false;
+        }
 
         openingLoginNumbers[resume.partition()] =
                 Math.max(openingLoginNumbers[resume.partition()], resume.openingLoginNumber());
@@ -65,11 +92,57 @@ final class ResumePositions {
     void addHistory(Frame message) {
         StreamSegmentsDecoder stream = message.decode(new StreamSegmentsDecoder());
         StreamKey key = new StreamKey(stream.session(), stream.partition());
-        if (!lastSequences.containsKey(key)) {
+        if (!lastSequences.containsKey(key) && !removedStreams.containsKey(key)) {
             throw new ProtocolException("StreamSegments of session " + key.session() + " in partition "
                     + key.partition() + " follows no ResumeStream");
         }
-        histories.put(key, StreamHistory.decodePayload(message, stream));
+        StreamHistory history = StreamHistory.decodePayload(message, stream);
+        long lastHistoryId = history.getHistoryIdAt(Long.MAX_VALUE);
+        if (removedStreams.containsKey(key)) {
+            removedStreams.put(key, new RemovedStream(removedStreams.get(key).lastSequence(), lastHistoryId));
+        } else if (histories.put(key, history) == null && lastHistoryId != History.NO_ID) {
+            openingHistoryIds[key.partition()] = lastHistoryId;
+            LongHashSet ids = historyIdsByPartition.computeIfAbsent(key.partition(), unused -> new LongHashSet());
+            history.segments().forEach(segment -> ids.add(segment.historyId()));
+        }
+    }
+
+    boolean hasPosition(int partition) {
+        return resumedPartitions.get(partition);
+    }
+
+    /** Returns the newest history of one of the member's positions in {@code partition}, or {@link History#NO_ID}. */
+    long getOpeningHistoryId(int partition) {
+        return openingHistoryIds[partition];
+    }
+
+    /** Returns whether the member's positions in {@code partition} have histories, and none is {@code historyId}. */
+    boolean lacksHistory(int partition, long historyId) {
+        LongHashSet ids = historyIdsByPartition.get(partition);
+        return ids != null && historyId != History.NO_ID && !ids.contains(historyId);
+    }
+
+    boolean hasRemovedStreams() {
+        return !removedStreams.isEmpty();
+    }
+
+    /** Returns whether a loss can explain the reports of each removed session: they are of an earlier history. */
+    boolean hasOnlyLostRemovedStreams(int partition, StreamHistory currentHistory) {
+        long currentId = currentHistory.getLast().historyId();
+        return removedStreams.entrySet().stream()
+                .filter(entry -> entry.getKey().partition() == partition)
+                .map(Map.Entry::getValue)
+                .allMatch(stream -> stream.historyId() != History.NO_ID
+                        && (stream.historyId() != currentId || stream.lastSequence() == 0));
+    }
+
+    /** Returns the removed sessions of which the member has reports from {@code partition}. */
+    List<Integer> listVoidSessions(int partition) {
+        return removedStreams.entrySet().stream()
+                .filter(entry -> entry.getKey().partition() == partition
+                        && entry.getValue().lastSequence() > 0)
+                .map(entry -> entry.getKey().session())
+                .toList();
     }
 
     /** Records the epoch in which {@code partition} applied the account's last login before this one. */

@@ -1,10 +1,10 @@
 package com.wakefield.wex.gateway.reports;
 
-import com.wakefield.wex.config.cluster.SettingsTable;
 import static com.wakefield.wex.gateway.TestExchange.ACME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.cluster.ClusterSettings;
+import com.wakefield.wex.config.cluster.SettingsTable;
 import com.wakefield.wex.gateway.TestExchange;
 import com.wakefield.wex.gateway.TestMember;
 import com.wakefield.wex.protocol.codec.Side;
@@ -67,7 +67,9 @@ class LargeDropCopyTest {
 
         assertThat(dropCopy.getDisconnectCount()).isZero();
         assertThat(dropCopy.getReports().size()).isEqualTo(reportCount);
-        assertThat(dropCopy.getReports().stream().mapToLong(TestMember.Received::symbolSequence).toArray())
+        assertThat(dropCopy.getReports().stream()
+                        .mapToLong(TestMember.Received::symbolSequence)
+                        .toArray())
                 .isSorted();
     }
 }

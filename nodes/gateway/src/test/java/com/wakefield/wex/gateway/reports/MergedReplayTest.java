@@ -3,9 +3,6 @@ package com.wakefield.wex.gateway.reports;
 import static com.wakefield.wex.gateway.TestExchange.ACME;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.config.ClusterConfig;
-import com.wakefield.wex.config.accounts.AccessProtocol;
-import com.wakefield.wex.config.accounts.Account;
 import com.wakefield.wex.config.cluster.ClusterSettings;
 import com.wakefield.wex.config.cluster.SettingsTable;
 import com.wakefield.wex.gateway.GatewayNode;
@@ -14,7 +11,6 @@ import com.wakefield.wex.gateway.TestMember;
 import com.wakefield.wex.protocol.codec.Side;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 

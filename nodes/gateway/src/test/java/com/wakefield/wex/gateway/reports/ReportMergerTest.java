@@ -115,7 +115,6 @@ class ReportMergerTest {
     }
 
     private final class RecordingSink implements ReportSink {
-        
 
         @Override
         public void send(Frame report) {

@@ -231,8 +231,107 @@ class ResumeAfterRestoreTest {
         assertThat(buyer.getReportTypes()).containsExactly(ACCEPTED, ACCEPTED, ACCEPTED, NOTICE);
     }
 
+    @Test
+    void shouldRejectEachLoginOfADropCopyThatNamesOnlyANumberWhichWasUsedAgain() {
+        TestMember dropCopy = exchange.logIn(DROP_COPY_SESSION);
+        reuseReportNumbers(List.of(buyer, dropCopy), 1);
+        dropCopy.getProcess().crash();
+
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(runSession(DROP_COPY_SESSION, ReplayStart.START_OF_DAY, getNumbers(dropCopy))
+                            .getTerminationCause())
+                    .contains("report that does not exist");
+        }
+    }
+
+    @Test
+    void shouldAcceptTheNumberOfADropCopyThatHasResumedAfterAColdStart() {
+        TestMember dropCopy = exchange.logIn(DROP_COPY_SESSION);
+        enterOrders(buyer, Side.BUY, 1, 1, 100);
+        restoreReplicas(List.of(), () -> dropCopy.getProcess().crash());
+        TestMember secondRun = runSession(DROP_COPY_SESSION, ReplayStart.LOGIN, getNumbers(dropCopy));
+        enterOrders(buyer, Side.BUY, 2, 2, 100);
+        secondRun.getProcess().crash();
+        assertThat(secondRun.getReportTypes()).containsExactly(ACCEPTED);
+
+        TestMember thirdRun = runSession(DROP_COPY_SESSION, ReplayStart.LOGIN, getNumbers(secondRun));
+
+        assertThat(thirdRun.getTerminationCause()).isEmpty();
+    }
+
+    @Test
+    void shouldVoidTheReportsOfASessionThatTheRestoreHasRemoved() {
+        TestMember seller = exchange.logIn(2);
+        TestMember dropCopy = exchange.logIn(exchange.assignAllSessionsToDropCopy(0), 0);
+
+        restoreReplicas(List.of(seller), () -> enterOrders(seller, Side.SELL, 1, 1, 100));
+        enterOrders(buyer, Side.BUY, 1, 1, 100);
+        dropCopy.getProcess().resetConnections(1);
+        exchange.runForMs(1_000);
+
+        assertThat(dropCopy.getReportTypes()).containsExactly(ACCEPTED, NOTICE, ACCEPTED);
+        assertThat(dropCopy.getReports().get(1).previousOrderId()).isZero();
+        assertThat(dropCopy.getSession().isCaughtUp()).isTrue();
+    }
+
+    @Test
+    void shouldRejectADropCopyThatNamesAnotherMembersStreamOfTheCurrentHistory() {
+        TestMember seller = exchange.logIn(2);
+        enterOrders(seller, Side.SELL, 1, 1, 100);
+
+        TestMember dropCopy = runSession(
+                DROP_COPY_SESSION, ReplayStart.START_OF_DAY, seller.getSession().getStreamPositions());
+
+        assertThat(dropCopy.getTerminationCause()).contains("report that does not exist");
+        assertThat(dropCopy.getReports()).isEmpty();
+    }
+
+    /** A login that is accepted while the partitions are down is checked only by their primaries. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldNotLetASupersededHostWithAHigherLoginNumberRetakeTheSession(boolean returnsInAnOutage) {
+        restoreReplicas(List.of(buyer), () -> reconnectBuyer(3));
+        TestMember standby = exchange.logIn(1);
+        if (returnsInAnOutage) {
+            exchange.pauseNodes(exchange.getReplicas(0));
+            exchange.pauseNodes(exchange.getReplicas(1));
+            exchange.runForMs(5_000);
+        }
+
+        buyer.getProcess().resume();
+        exchange.waitUntil(() -> buyer.isTerminated()
+                || buyer.getDisconnectCount() > 3 && buyer.getSession().isLoggedIn());
+        exchange.resumePartition(0);
+        exchange.resumePartition(1);
+        exchange.runForMs(5_000);
+
+        assertThat(buyer.getTerminationCause()).contains("another login took over");
+        assertThat(standby.getTerminationCause()).isEmpty();
+    }
+
+    @Test
+    void shouldLetAHostContinueWhoseTakeoverTheRestoreHasLost() {
+        List<TestMember> standbys = new ArrayList<>();
+
+        restoreReplicas(List.of(), () -> standbys.add(exchange.logIn(1)));
+
+        assertThat(standbys.get(0).getSession().isCaughtUp()).isTrue();
+    }
+
+    private void reconnectBuyer(int count) {
+        for (int index = 0; index < count; index++) {
+            buyer.getProcess().resetConnections(1);
+            exchange.runForMs(500);
+        }
+    }
+
     private List<StreamPosition> getBuyersNumbers() {
-        return buyer.getSession().getStreamPositions().stream()
+        return getNumbers(buyer);
+    }
+
+    private static List<StreamPosition> getNumbers(TestMember member) {
+        return member.getSession().getStreamPositions().stream()
+                .filter(position -> position.session() != StreamPosition.OTHER_SESSIONS)
                 .map(position -> new StreamPosition(
                         position.session(), position.partition(), position.lastReportSequence(), position.tradingDay()))
                 .toList();
@@ -240,7 +339,11 @@ class ResumeAfterRestoreTest {
 
     private TestMember restartBuyer(List<StreamPosition> positions) {
         buyer.getProcess().crash();
-        TestMember nextRun = exchange.connect(exchange.createOptions(1, ReplayStart.START_OF_DAY, positions));
+        return runSession(1, ReplayStart.START_OF_DAY, positions);
+    }
+
+    private TestMember runSession(int session, ReplayStart replayStart, List<StreamPosition> positions) {
+        TestMember nextRun = exchange.connect(exchange.createOptions(session, replayStart, positions));
         exchange.waitUntil(() -> nextRun.isTerminated() || nextRun.getSession().isCaughtUp());
         exchange.runForMs(1_000);
         return nextRun;

@@ -4,13 +4,18 @@ import static com.wakefield.wex.gateway.TestExchange.ACME;
 import static com.wakefield.wex.gateway.TestExchange.DROP_COPY_SESSION;
 import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
 import static com.wakefield.wex.protocol.codec.ReportType.CANCELED;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.client.TradingSession;
+import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.gateway.PlainMember;
 import com.wakefield.wex.gateway.TestExchange;
 import com.wakefield.wex.gateway.TestMember;
+import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.protocol.LoginFlags;
+import com.wakefield.wex.replication.consensus.Replica;
+import com.wakefield.wex.transport.node.Node;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +84,77 @@ class SessionInUseTest {
         exchange.runForMs(3_000);
 
         assertThat(dropCopy.getReportTypes().contains(CANCELED)).isEqualTo(isCanceled);
+    }
+
+    @Test
+    void shouldRejectASecondClientOfADropCopy() {
+        TestMember owner = exchange.logIn(DROP_COPY_SESSION);
+        exchange.runForMs(500);
+
+        TestMember tool = connectExclusiveDropCopy();
+        exchange.runForMs(1_000);
+
+        assertThat(tool.getTerminationCause()).endsWith(TradingSession.SESSION_IN_USE_CAUSE);
+        assertThat(owner.isTerminated()).isFalse();
+    }
+
+    @Test
+    void shouldDeliverAllStreamsOfADropCopyThatLogsInWhileANewPrimaryAwaitsAGateway() {
+        TestMember dropCopy = connectExclusiveDropCopy();
+        exchange.waitUntil(dropCopy.getSession()::isCaughtUp);
+        PlainMember trader = new PlainMember(exchange, 1, 1, 0, 1);
+
+        exchange.getProcess(exchange.getPrimary(0)).crash();
+        exchange.getProcess(exchange.getGateway(0)).crash();
+        exchange.runForMs(1_000);
+        trader.enterOrder(ACME);
+        exchange.runForMs(5_000);
+
+        assertThat(dropCopy.getReportTypes()).containsExactly(ACCEPTED);
+    }
+
+    @Test
+    void shouldApplyARejectedLoginInNoPartition() {
+        TestMember owner = exchange.logIn(1, 1);
+        exchange.cutLinks(exchange.getGateway(1), exchange.getReplicas(1));
+        exchange.runForMs(5_000);
+        exchange.waitUntil(owner.getSession()::isLoggedIn);
+
+        TestMember tool = connectTool(LoginFlags.REJECT_IF_IN_USE);
+        exchange.runForMs(1_000);
+        exchange.getSimulation().getNetwork().heal();
+        exchange.runForMs(5_000);
+
+        assertThat(tool.getTerminationCause()).endsWith(TradingSession.SESSION_IN_USE_CAUSE);
+        assertThat(owner.getTerminationCause()).isEmpty();
+        assertThat(owner.getSession().isCaughtUp()).isTrue();
+    }
+
+    /** The partition is down at the login. Its next primary refuses that, and fails before the gateway hears of it. */
+    @Test
+    void shouldEndALoginWhoseRefusalIsLost() {
+        exchange.runForMs(500);
+        exchange.pausePartition(0);
+        TestMember tool = connectTool(LoginFlags.REJECT_IF_IN_USE);
+        exchange.waitUntil(tool.getSession()::isLoggedIn);
+        exchange.resumePartition(0);
+        exchange.waitUntil(() -> exchange.getReplicas(0).stream()
+                .anyMatch(replica -> exchange.getNode(replica).getRole() == Node.Role.PRIMARY));
+        NodeConfig primary = exchange.getPrimary(0);
+        Replica<?> replica = ((ReplicaNode) exchange.getNode(primary)).getReplica();
+        exchange.getLink(exchange.getGateway(0), primary).setFixedDelayNs(MILLISECONDS.toNanos(2));
+        long position = replica.getEndPosition();
+        exchange.waitUntil(() -> replica.getEndPosition() > position);
+        exchange.getLink(primary, exchange.getGateway(0)).setBlocked(true);
+        exchange.runForMs(5);
+        exchange.getProcess(primary).getHost().losePower();
+        exchange.runForMs(10_000);
+
+        assertThat(tool.getSession().isCaughtUp()).isTrue();
+    }
+
+    private TestMember connectExclusiveDropCopy() {
+        return exchange.connect(exchange.createOptions(DROP_COPY_SESSION).withLoginFlags(LoginFlags.REJECT_IF_IN_USE));
     }
 
     private TestMember connectTool(int loginFlags) {

@@ -95,6 +95,11 @@ public final class StreamHistories {
         return chain.getIdAt(getLoginEpoch(session)) != chain.getLastId();
     }
 
+    /** Returns whether the last login of {@code session} is of the newest history, and {@code historyId} is another. */
+    public boolean hasLoginAfter(int session, long historyId) {
+        return historyId != History.NO_ID && historyId != chain.getLastId() && !needsLoginRenewal(session);
+    }
+
     public long getLoginEpoch(int session) {
         return getRecordOrDefault(session).loginEpoch;
     }

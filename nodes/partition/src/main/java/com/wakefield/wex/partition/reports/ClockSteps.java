@@ -1,12 +1,12 @@
 package com.wakefield.wex.partition.reports;
 
-import java.util.BitSet;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +25,7 @@ public final class ClockSteps {
     public record Step(long stepPosition, long reportSequence) {}
 
     private final SessionTable<List<Step>> stepsBySession = new SessionTable<>(ArrayList::new);
-    
+
     /** The sessions that are known to have the last step. */
     private final BitSet currentSessions = new BitSet();
 

@@ -46,12 +46,17 @@ final class MassCancelSchedule {
 
     /** Starts one for each selected session that has open orders, in {@code book} or, if that is null, in all. */
     void startUnrequested(Predicate<ReferenceSession> filter, @Nullable ReferenceBook book, Reason reason) {
+        startUnrequested(filter, book, reason, false);
+    }
+
+    void startUnrequested(
+            Predicate<ReferenceSession> filter, @Nullable ReferenceBook book, Reason reason, boolean defersRemoval) {
         List<Integer> ids = reporter.findSessions(filter.and(session -> session.openOrderCount > 0));
         for (int id : ids) {
             MassCancel massCancel = new MassCancel(
                     id, reporter.getSession(id).highestOrderId, reason, book == null ? books : List.of(book), reporter);
             massCancel.symbol = book == null ? Symbols.ALL : book.getSymbol();
-            if (id != ids.get(0) || mustWait(massCancel) || !massCancel.runStep()) {
+            if (defersRemoval || id != ids.get(0) || mustWait(massCancel) || !massCancel.runStep()) {
                 addWaiting(massCancel);
             }
         }

@@ -340,7 +340,10 @@ final class ReferenceMarket {
     private void cancelDisconnected(DisconnectInputDecoder disconnect) {
         ReferenceSession named = reporter.getSession(disconnect.session());
         massCancels.startUnrequested(
-                session -> session == named && session.loginNumber == disconnect.loginNumber(), Reason.DISCONNECTED);
+                session -> session == named && session.loginNumber == disconnect.loginNumber(),
+                null,
+                Reason.DISCONNECTED,
+                Booleans.decode(disconnect.defersRemoval()));
     }
 
     private void recoverPartition(int number, boolean keepsOpenOrders) {

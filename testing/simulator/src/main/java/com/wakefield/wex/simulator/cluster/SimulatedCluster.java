@@ -38,7 +38,10 @@ public final class SimulatedCluster {
     }
 
     public SimulatedCluster(
-            Simulation simulation, RunParameters parameters, UnaryOperator<List<Listing>> listingEditor, UnaryOperator<Account> accountEditor) {
+            Simulation simulation,
+            RunParameters parameters,
+            UnaryOperator<List<Listing>> listingEditor,
+            UnaryOperator<Account> accountEditor) {
         int partitionCount = parameters.nodeCounts().partitions();
         this.simulation = simulation;
         this.parameters = parameters;
