@@ -33,3 +33,16 @@ once the member has echoed it, so it has read every order that the next login wi
 | Let the library answer its sent orders itself | Only the partition knows whether the first copy took effect |
 
 One race remains by design: a closed login that already lies in a paused primary's socket can still apply, and fences a successor with a lower number.
+
+## Clients of earlier releases
+
+Both rules need a client of protocol version 4, so they took from older programs what the third release had given them. These options were compared by reading; bug 14 has the measurements of the second.
+
+| Option for a login without `highestSentOrderId` | Result |
+|---|---|
+| Always answer `UNAVAILABLE` instead of `BUSY` | True and prompt, but such a program never sees a busy reply again, and the released example does not retry the other |
+| Hold each `BUSY` until its mark is saved | True, but late in every overload and impossible in an outage |
+| Withhold `LoginAccepted` until all partitions have confirmed | True, but one partition's outage then blocks the session's cancels in all others |
+| Forward marks and closed logins from the gateway's memory (chosen) | Right unless that gateway fails or is cut off first. There is no file and no copy at a peer, whose ordering caused the earlier bugs |
+
+The first three trade a rare wrong answer for a loss in every overload or outage, so bugs 14, 62 and 122 stay open for those clients. A closed login has no effect while another client is connected, so it cannot end a live successor.

@@ -1,6 +1,6 @@
 # Bug 14: An ID that a gateway refused is accepted on a new connection
 
-Status: fixed.
+Status: open.
 
 **Found by.** A limit that was documented after a failing run; an independent tester reproduced it.
 
@@ -55,3 +55,7 @@ then get `DUPLICATE` for new orders. A login could name the highest ID sent, but
 **Test.** `GatewayRefusalTest`, above all `shouldNotAcceptAnIdThatAGatewayRefusedWhileItWasCutOffFromAllNodes`.
 
 **Cost.** Nine bytes in a login. A login without the field is not protected.
+
+**Reopened.** That fix took the marks away from the clients of earlier releases, for which the reported case returned. A gateway again journals a mark for a login without the field:
+within 100 ms, when the connection closes, and before any login. It keeps the mark only in memory. The proof above covers what remains: the gateway fails or is cut off first, or a login elsewhere overtakes the mark.
+`EarlierClientTest` has the fixed cases, and `shouldNotAcceptAnIdThatWasRefusedInAnOutageByAGatewayThatThenFailed` is expected to fail. Logins with the field are not affected.

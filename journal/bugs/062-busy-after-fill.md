@@ -1,6 +1,6 @@
 # Bug 62: A gateway's BUSY for an order that a later login has filled
 
-Status: fixed.
+Status: open.
 
 **Found by.** An independent tester of the promises.
 
@@ -21,3 +21,6 @@ The client library is not affected, because it closes a connection before it log
 **Test.** `GatewayRefusalTest.shouldNotAcceptACopyOfAnOrderWhoseBusyIsDelayedAtAGatewayThatIsCutOff`.
 
 **Cost.** None.
+
+**Reopened.** For a login without the field, the reported case returned. Such a login again gets `UNAVAILABLE` from a gateway that may have been cut off for 250 ms. Before that it can still get `BUSY`,
+as `EarlierClientTest.shouldNotAnswerBusyForAnOrderThatALaterLoginHasEnteredAtTheStartOfACut` shows, which is expected to fail. Logins with the field are not affected.

@@ -1,6 +1,6 @@
 # Bug 122: A login's grace period never reaches a partition that was down
 
-Status: fixed.
+Status: open.
 
 **Found by.** An independent tester of the native protocol.
 
@@ -29,3 +29,6 @@ have promised to cancel in the second. So they cancel in the first, unless they 
 **Test.** `LoginConfirmationTest.shouldApplyAClosedLoginOnlyWhereItWasConfirmed`.
 
 **Cost.** A login that closes during an outage no longer changes that partition's setting.
+
+**Reopened.** A client of an earlier release cannot read which partitions have confirmed, so for it the reported case returned. A gateway again forwards such a login after its connection has closed, unless another client is connected by then.
+It keeps the login only in memory, so `EarlierClientTest.shouldApplyTheGracePeriodOfALoginThatClosedInAnOutageAtAGatewayThatThenFailed` is expected to fail. Logins of version 4 or later are not affected.

@@ -163,7 +163,7 @@
 
   <sbe:message name="PackedOrdersInput" id="45" description="The payload is OrderInputs; see PackedOrders.java."/>
 
-  <sbe:message name="MarkInput" id="46" sinceVersion="3" description="Only in journals of version 3: IDs that a gateway has refused.">
+  <sbe:message name="MarkInput" id="46" sinceVersion="3" description="IDs that a gateway has refused to a login without highestSentOrderId.">
     <field name="highestOrderId" id="1" type="int64"/>
     <field name="session" id="2" type="int32"/>
     <field name="loginNumber" id="3" type="int32" description="No effect unless it is the current login."/>

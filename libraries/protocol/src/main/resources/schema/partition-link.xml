@@ -146,8 +146,8 @@
   <sbe:message name="TransferAccepted" id="189" sinceVersion="4" description="A refusal has no message."/>
 
   <sbe:message name="ClockStep" id="66" sinceVersion="3"
-    description="From a replica, before a session's first report since the journal's timestamps went backward.">
-    <field name="stepPosition" id="1" type="int64" description="Of the last entry up to that report whose timestamp did."/>
+    description="From a replica, before a session's first report since timestamps went backward or a large entry began a step.">
+    <field name="stepPosition" id="1" type="int64" description="The position of that step's entry, or one above the previous step's."/>
     <field name="reportSequence" id="2" type="int64"/>
     <field name="session" id="3" type="int32"/>
   </sbe:message>

@@ -16,6 +16,11 @@ public final class LoginFlags {
      */
     public static final int SKIP_REPORTS = 4;
 
+    /**
+     * Only in the journal: the login was accepted and has closed. It has no effect while another client is connected.
+     */
+    public static final int CLOSED = 64;
+
     /** Only in the journal: the gateway has forwarded the login before it could check its resume position. */
     public static final int UNCHECKED_POSITION = 128;
 
@@ -33,6 +38,10 @@ public final class LoginFlags {
 
     public static boolean skipsReports(int flags) {
         return (flags & SKIP_REPORTS) != 0;
+    }
+
+    public static boolean isClosed(int flags) {
+        return (flags & CLOSED) != 0;
     }
 
     public static boolean hasUncheckedPosition(int flags) {

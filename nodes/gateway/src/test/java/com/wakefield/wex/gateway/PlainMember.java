@@ -3,7 +3,9 @@ package com.wakefield.wex.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.protocol.CancelOnDisconnect;
+import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.PartitionLists;
+import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.LoginAcceptedDecoder;
 import com.wakefield.wex.protocol.codec.LoginEncoder;
@@ -43,10 +45,19 @@ public final class PlainMember {
     }
 
     public PlainMember(TestExchange exchange, int session, int gatewayIndex, Consumer<LoginEncoder> loginFields) {
+        this(exchange, session, gatewayIndex, ProtocolVersion.CURRENT, loginFields);
+    }
+
+    /** Sends only the fields that a Login has in {@code version}. */
+    public PlainMember(
+            TestExchange exchange, int session, int gatewayIndex, int version, Consumer<LoginEncoder> loginFields) {
         this.exchange = exchange;
         this.connection = exchange.authenticate(session, gatewayIndex);
-        connection.send(Frames.encode(
-                new LoginEncoder(), login -> loginFields.accept(login.tradingDay(TestExchange.TRADING_DAY))));
+        connection.send(Frame.encodeForVersion(
+                        new LoginEncoder(),
+                        version,
+                        login -> loginFields.accept(login.tradingDay(TestExchange.TRADING_DAY)))
+                .byteArray());
         exchange.waitUntil(
                 () -> !connection.getMessages(LoginAcceptedDecoder::new).isEmpty());
     }

@@ -24,7 +24,8 @@ public final class TestMember implements SessionListener {
             long reportSequence,
             long previousOrderId,
             long matchId,
-            long symbolSequence) {}
+            long symbolSequence,
+            long firstOrderId) {}
 
     private final SimulatedProcess process;
     private final TradingSession session;
@@ -85,7 +86,8 @@ public final class TestMember implements SessionListener {
                 report.reportSequence(),
                 report.previousOrderId(),
                 report.matchId(),
-                report.symbolSequence()));
+                report.symbolSequence(),
+                report.firstOrderId()));
         reportListener.run();
     }
 

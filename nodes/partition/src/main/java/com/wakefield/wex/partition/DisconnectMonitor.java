@@ -42,6 +42,9 @@ final class DisconnectMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(DisconnectMonitor.class);
     private static final long POLL_INTERVAL_NS = MILLISECONDS.toNanos(25);
 
+    /** Per iteration of the event loop, which must also replicate while a full gateway's sessions are due. */
+    private static final int MAX_CHECK_COUNT = 256;
+
     private final EventLoop loop;
     private final Replica<PartitionState> replica;
     private final Sequencer sequencer;
@@ -57,7 +60,10 @@ final class DisconnectMonitor {
     /** The sessions that changed earlier, whose inputs before {@link #pendingPosition} may not be applied yet. */
     private final BitSet pendingSessions = new BitSet(MarketRules.MAX_SESSION + 1);
 
+    private final BitSet uncheckedSessions = new BitSet(MarketRules.MAX_SESSION + 1);
     private long pendingPosition;
+    private long nextPollNs;
+    private boolean isPolling;
 
     /** Until then, a gateway that has not reached this primary yet may have any login. */
     private long gatewayDeadlineNs;
@@ -87,6 +93,8 @@ final class DisconnectMonitor {
         runningPeriods.clear();
         changedSessions.clear();
         pendingSessions.clear();
+        uncheckedSessions.clear();
+        isPolling = false;
         if (replica.getServingRole() != ReplicaRole.PRIMARY) {
             pollTimer.cancel();
             return;
@@ -171,17 +179,28 @@ final class DisconnectMonitor {
     }
 
     private void pollSessions() {
-        pollTimer.schedule(POLL_INTERVAL_NS);
+        nextPollNs = isPolling ? nextPollNs : loop.getNowNs() + POLL_INTERVAL_NS;
+        pollTimer.schedule(nextPollNs - loop.getNowNs());
         if (!replica.canAppend(replica.getServingEpoch())) {
+            isPolling = false;
             return;
         }
-        while (!runningPeriods.isEmpty() && runningPeriods.first().deadlineNs() <= loop.getNowNs()) {
-            changedSessions.set(requireNonNull(runningPeriods.pollFirst()).session());
+        if (!isPolling) {
+            startPoll();
         }
+
         MatchingEngine engine = replica.getDrainedStateMachine().getEngine();
         BitSet dueSessions = new BitSet();
-        for (int session : takeSessionsToCheck()) {
-            dueSessions.set(session, checkSession(engine, session));
+        int count = 0;
+        for (int session; count < MAX_CHECK_COUNT && (session = takeUncheckedSession()) >= 0; count++) {
+            if (checkSession(engine, session)) {
+                dueSessions.set(session);
+            }
+        }
+        isPolling = count == MAX_CHECK_COUNT;
+        if (isPolling) {
+            // Any delay above 0 ends in a later iteration.
+            pollTimer.schedule(1);
         }
         sequencer.journalBatch();
         pendingPosition = replica.getEndPosition();
@@ -190,14 +209,25 @@ final class DisconnectMonitor {
         }
     }
 
-    private int[] takeSessionsToCheck() {
+    private void startPoll() {
         pendingSessions.or(changedSessions);
-        int[] sessions = pendingSessions.stream().toArray();
+        uncheckedSessions.or(pendingSessions);
         if (replica.getAppliedPosition() >= pendingPosition) {
             pendingSessions.and(changedSessions);
         }
         changedSessions.clear();
-        return sessions;
+    }
+
+    /** Returns -1 if the poll is complete. */
+    private int takeUncheckedSession() {
+        if (!runningPeriods.isEmpty() && runningPeriods.first().deadlineNs() <= loop.getNowNs()) {
+            return requireNonNull(runningPeriods.pollFirst()).session();
+        }
+        int session = uncheckedSessions.length() - 1;
+        if (session >= 0) {
+            uncheckedSessions.clear(session);
+        }
+        return session;
     }
 
     /** Returns whether the orders of {@code session} must be canceled now. */

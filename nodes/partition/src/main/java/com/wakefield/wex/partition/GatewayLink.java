@@ -12,6 +12,7 @@ import com.wakefield.wex.protocol.codec.InputTimeDecoder;
 import com.wakefield.wex.protocol.codec.LinkAckEncoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginRenewalInputDecoder;
+import com.wakefield.wex.protocol.codec.MarkInputDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkDecoder;
 import com.wakefield.wex.protocol.codec.OpenOrdersQueryDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
@@ -84,6 +85,7 @@ final class GatewayLink {
                 inputReceiver.onInputTime(frame.decode(timeDecoder), connection.getArrivalNs());
 
             case LoginInputDecoder.TEMPLATE_ID -> inputReceiver.onLoginInput(frame, connection);
+            case MarkInputDecoder.TEMPLATE_ID -> inputReceiver.onMarkInput(frame);
             case LoginRenewalInputDecoder.TEMPLATE_ID ->
                 inputReceiver.onLoginRenewal(
                         frame.decode(new LoginRenewalInputDecoder()).session());

@@ -10,6 +10,7 @@ import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.attribute.AttributeDecoder;
 import com.wakefield.wex.protocol.codec.InputTimeDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
+import com.wakefield.wex.protocol.codec.MarkInputDecoder;
 import com.wakefield.wex.protocol.codec.OpenLinkDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.SeenReportDecoder;
@@ -137,10 +138,17 @@ final class InputReceiver {
         CancelOnDisconnect.checkGracePeriodMs(input.decode(loginDecoder).cancelOnDisconnectMs());
         checkInput(input, loginDecoder.session(), input.getPayloadLength(loginDecoder));
         heldOrders.releaseAll();
-        append(
-                replica.canAppend(epoch) ? loginFilter.filterInput(input, loginDecoder, link) : input,
-                loginDecoder.session(),
-                loop.getNowNs());
+        Frame filtered = replica.canAppend(epoch) ? loginFilter.filterInput(input, loginDecoder, link) : input;
+        if (append(filtered, loginDecoder.session(), loop.getNowNs()) && replica.canAppend(epoch)) {
+            loginFilter.onLoginSequenced(filtered.decode(loginDecoder));
+        }
+    }
+
+    void onMarkInput(Frame input) {
+        MarkInputDecoder mark = input.decode(new MarkInputDecoder());
+        checkInput(input, mark.session(), input.getPayloadLength(mark));
+        heldOrders.releaseAll();
+        append(input, mark.session(), loop.getNowNs());
     }
 
     // A malformed input must not be journaled: it would stop every replica, again at each replay.
@@ -162,11 +170,13 @@ final class InputReceiver {
         append(input, input.decode(heldOrderDecoder).session(), loop.getNowNs());
     }
 
-    private void append(Frame input, int session, long waitStartNs) {
+    /** Returns whether {@code input} is new to the journal. */
+    private boolean append(Frame input, int session, long waitStartNs) {
         long linkSequence = nextLinkSequence++;
-        if (progress != null && replica.canAppend(epoch)) {
-            sequencer.appendLinkInput(progress, linkSequence, input, waitStartNs);
-            disconnectMonitor.onInput(session);
+        if (progress == null || !replica.canAppend(epoch)) {
+            return false;
         }
+        disconnectMonitor.onInput(session);
+        return sequencer.appendLinkInput(progress, linkSequence, input, waitStartNs);
     }
 }

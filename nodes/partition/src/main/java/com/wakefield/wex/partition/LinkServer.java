@@ -91,6 +91,7 @@ final class LinkServer implements Acceptor {
             gatewayLinks.forEach(link -> link.getReportSender().stopReports());
         }
         disconnectMonitor.onServingRoleChange();
+        loginFilter.onServingRoleChange();
         gatewayRoutes.onServingRoleChange();
         backlog.onServingRoleChange();
         connections.forEach(this::sendStatus);

@@ -1,5 +1,8 @@
 package com.wakefield.wex.partition;
 
+import static java.util.Objects.requireNonNull;
+
+import com.wakefield.wex.partition.history.StreamHistories;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LoginFlags;
@@ -8,11 +11,18 @@ import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.SessionInUseEncoder;
 import com.wakefield.wex.replication.consensus.Replica;
 import com.wakefield.wex.transport.Connection;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /** Makes a primary journal without effect a login that must not take the session from another client. */
 final class LoginFilter {
+    private record SequencedLogin(int number, long clientId) {}
+
     private final Replica<PartitionState> replica;
     private final DisconnectMonitor disconnectMonitor;
+
+    /** The highest login of each session in this epoch, which may not be applied yet. */
+    private final Int2ObjectHashMap<SequencedLogin> sequencedLoginsBySession = new Int2ObjectHashMap<>();
+
     private final LoginInputEncoder staleEncoder = new LoginInputEncoder();
     private final Frame staleInput = new Frame().wrap(Frame.allocate(staleEncoder), 0);
 
@@ -23,22 +33,48 @@ final class LoginFilter {
 
     /** Returns {@code input}, which holds {@code login} and came on {@code link}, or an input with login number 0. */
     Frame filterInput(Frame input, LoginInputDecoder login, Connection link) {
-        if (followsTakeover(login) || refuseIfInUse(login, link)) {
+        if (followsTakeover(login)
+                || (LoginFlags.isClosed(login.loginFlags()) && disconnectMonitor.hasOtherClient(login))
+                || refuseIfInUse(login, link)) {
             staleEncoder.session(login.session());
             return staleInput;
         }
         return input;
     }
 
+    /** Call this for each login that the sequencer has taken. */
+    void onLoginSequenced(LoginInputDecoder login) {
+        SequencedLogin previous = sequencedLoginsBySession.get(login.session());
+        if (login.loginNumber() > (previous == null ? 0 : previous.number())) {
+            sequencedLoginsBySession.put(login.session(), new SequencedLogin(login.loginNumber(), login.clientId()));
+        }
+    }
+
+    /** A primary starts with every entry applied. */
+    void onServingRoleChange() {
+        sequencedLoginsBySession.clear();
+    }
+
+    /** A restore lowers the login numbers, but starts a history. */
     private boolean followsTakeover(LoginInputDecoder login) {
         if (login.openingLoginNumber() == 0) {
             return false;
         }
         PartitionState state = replica.getDrainedStateMachine();
-        // A restore lowers the login numbers, but starts a history.
-        return (state.getEngine().getLoginNumber(login.session()) > login.openingLoginNumber()
-                        || state.getStreamHistories().hasLoginAfter(login.session(), login.openingHistoryId()))
-                && state.getClientLogins().getFirstLogin(login.session()).clientId() != login.clientId();
+        StreamHistories histories = state.getStreamHistories();
+        int session = login.session();
+        int appliedNumber = state.getEngine().getLoginNumber(session);
+        SequencedLogin sequenced = sequencedLoginsBySession.get(session);
+        boolean isUnapplied = sequenced != null && sequenced.number() > appliedNumber;
+        SequencedLogin current = isUnapplied
+                ? requireNonNull(sequenced)
+                : new SequencedLogin(
+                        appliedNumber,
+                        state.getClientLogins().getFirstLogin(session).clientId());
+        boolean isOfNewestHistory = isUnapplied || !histories.needsLoginRenewal(session);
+        return current.clientId() != login.clientId()
+                && (current.number() > login.openingLoginNumber()
+                        || (isOfNewestHistory && histories.isEarlierHistory(login.openingHistoryId())));
     }
 
     /** Only the primary knows which logins are connected, so no session status can show this refusal. */

@@ -140,12 +140,12 @@ final class Sequencer {
     }
 
     /**
-     * Journals input number {@code linkSequence} of a link, unless the journal already has it. See
+     * Journals input number {@code linkSequence} of a link, and returns true, unless the journal already has it. See
      * {@link InputBatch#add}.
      */
-    void appendLinkInput(LinkProgress link, long linkSequence, Frame input, long waitStartNs) {
+    boolean appendLinkInput(LinkProgress link, long linkSequence, Frame input, long waitStartNs) {
         if (linkSequence <= link.linkSequence) {
-            return;
+            return false;
         }
         if (linkSequence != link.linkSequence + 1) {
             throw new ProtocolException("linkSequence is " + linkSequence + ", expected " + (link.linkSequence + 1));
@@ -157,6 +157,7 @@ final class Sequencer {
         if (batch.size() == InputBatch.CAPACITY) {
             journalBatch();
         }
+        return true;
     }
 
     /** Completes the open entry. Call this before the replica does its work. */

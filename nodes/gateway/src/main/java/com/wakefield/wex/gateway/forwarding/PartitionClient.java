@@ -56,7 +56,7 @@ public final class PartitionClient implements ReplicaLink.Listener, PrimaryLocat
                 new ReplicaLinks(loop, route -> new ReplicaLink(loop, config, credentials, index, route, this));
         this.locator = new PrimaryLocator(loop, links, this);
         this.forwarder = new InputForwarder(loop, directory.getOrderLimits(), locator, linkId);
-        this.logins = new PartitionLogins(locator, forwarder);
+        this.logins = new PartitionLogins(loop, locator, forwarder);
         int gatewayIndex = config.getNodes(NodeKind.GATEWAY).indexOf(gateway);
         this.sourceSelector = new ReportSourceSelector(loop, gatewayIndex, links, reportRouter);
     }

@@ -4,11 +4,13 @@ import com.wakefield.wex.gateway.routing.PrimaryLocator;
 import com.wakefield.wex.gateway.routing.ReplicaLink;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.codec.LoginPresenceEncoder;
+import com.wakefield.wex.transport.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
-/** What a gateway tells one partition's primary about its logins. Nothing of a login outlives its connection. */
+/** What a gateway tells one partition's primary about its logins. */
 public final class PartitionLogins {
     /** Receives the primary's refusal of a login that must not displace another. */
     public interface SessionInUseListener {
@@ -20,7 +22,10 @@ public final class PartitionLogins {
     private final Map<LoginId, SessionInUseListener> connectedLogins = new LinkedHashMap<>();
     private final Map<LoginId, DirectBuffer> unsentInputs = new LinkedHashMap<>();
 
-    PartitionLogins(PrimaryLocator locator, InputForwarder forwarder) {
+    private final DeferredInputs deferredInputs;
+
+    PartitionLogins(EventLoop loop, PrimaryLocator locator, InputForwarder forwarder) {
+        this.deferredInputs = new DeferredInputs(loop, forwarder, this::forwardInputs);
         this.locator = locator;
         this.forwarder = forwarder;
     }
@@ -45,6 +50,18 @@ public final class PartitionLogins {
         if (unsentInputs.remove(login) == null && !isConfirmed) {
             forwarder.disableForwardedLogin(login.token());
         }
+        forwardInputs();
+    }
+
+    /** Forwards {@code input} although its login has closed. See {@link DeferredInputs}. */
+    public void submitClosedLogin(UnsafeBuffer input) {
+        deferredInputs.addClosedLogin(input);
+        forwardInputs();
+    }
+
+    /** Makes a later copy of a refused order get BUSY. See {@link DeferredInputs}. */
+    void submitRefusal(LoginId login, long orderId) {
+        deferredInputs.addRefusal(login, orderId);
     }
 
     void onSessionInUse(long loginToken, boolean isCertain) {
@@ -61,6 +78,7 @@ public final class PartitionLogins {
     /** A login does not wait for credit: until it is sequenced, older connections trade and its grace period runs. */
     void forwardInputs() {
         if (locator.hasResponsivePrimary()) {
+            deferredInputs.forwardInputs();
             unsentInputs.forEach((login, input) -> forwarder.forwardLogin(login.session(), input));
             unsentInputs.clear();
         }

@@ -5,8 +5,10 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import com.wakefield.wex.gateway.forwarding.PendingInputQueue.InputConsumer;
 import com.wakefield.wex.gateway.forwarding.PendingInputQueue.InputPredicate;
 import com.wakefield.wex.gateway.reports.MemberOutput;
+import com.wakefield.wex.gateway.routing.PrimaryLocator;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.attribute.AttributeDecoder;
 import com.wakefield.wex.protocol.codec.Action;
@@ -17,6 +19,7 @@ import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.liveness.Timeouts;
 import com.wakefield.wex.transport.metrics.StageLatencies.Stage;
 import com.wakefield.wex.transport.timing.OrderLimits;
 import com.wakefield.wex.transport.timing.RefusalCause;
@@ -44,6 +47,9 @@ public final class SessionRoute {
     private final OrderLimits limits;
     private final MemberOutput output;
     private final int session;
+    private final LoginId login;
+    private final boolean namesSentOrders;
+    private final int memberSessionCount;
     private final PendingInputQueue pendingInputs = new PendingInputQueue();
     private final AttributeDecoder attributes = new AttributeDecoder();
     private final InputPredicate overduePredicate = this::isHeldTooLong;
@@ -64,7 +70,17 @@ public final class SessionRoute {
     private boolean full;
     private boolean closed;
 
-    public SessionRoute(EventLoop loop, PartitionClient partition, MemberOutput output, LoginId login) {
+    /** {@code namesSentOrders} is whether the client's logins have {@code highestSentOrderId}. */
+    public SessionRoute(
+            EventLoop loop,
+            PartitionClient partition,
+            MemberOutput output,
+            LoginId login,
+            boolean namesSentOrders,
+            int memberSessionCount) {
+        this.memberSessionCount = memberSessionCount;
+        this.login = login;
+        this.namesSentOrders = namesSentOrders;
         this.loop = loop;
         this.partition = partition;
         this.forwarder = partition.getForwarder();
@@ -85,6 +101,13 @@ public final class SessionRoute {
     /** Returns whether the member awaits an answer that only the partition can give. */
     public boolean hasWaitingInput() {
         return pendingInputs.hasOverdueCancel() || !forwarder.isAcknowledged(lastLinkSequence);
+    }
+
+    /** Returns whether a partition that takes inputs has yet to answer one. */
+    public boolean awaitsAnswer() {
+        return confirmed
+                && forwarder.isPrimaryAccepting()
+                && (pendingInputs.size() > 0 || !forwarder.isAcknowledged(lastLinkSequence));
     }
 
     boolean hasOverdueCancel() {
@@ -130,7 +153,11 @@ public final class SessionRoute {
      * UNAVAILABLE.
      */
     void refuseOrder(OrderInputDecoder input, ReportType type, Reason reason) {
-        boolean isFinal = isUnusedId(input.request(), Booleans.decode(input.knownDuplicate()));
+        boolean isFinal = isUnusedId(input.request(), Booleans.decode(input.knownDuplicate()))
+                && (namesSentOrders || !mayBeSuperseded());
+        if (isFinal && !namesSentOrders) {
+            partition.getLogins().submitRefusal(login, input.request().orderId());
+        }
         output.refuse(
                 input.request(),
                 attributes.wrap(input),
@@ -180,6 +207,13 @@ public final class SessionRoute {
         pendingInputs.clear();
     }
 
+    /** Returns whether the client may have had a copy of its order accepted through another gateway. */
+    private boolean mayBeSuperseded() {
+        PrimaryLocator locator = partition.getLocator();
+        return locator.getReachability().mayBeCutOff()
+                && locator.getOutageDurationNs() >= Timeouts.DEFAULTS.maxRetryDelayNs();
+    }
+
     private boolean isHeldTooLong(OrderInputDecoder input, long arrivalNs) {
         return isOverdue(input, arrivalNs, maxHoldNs);
     }
@@ -204,7 +238,10 @@ public final class SessionRoute {
             // This client first sent it on a login whose number may have been stale in this partition.
             massCancelEncoder.firstLoginNumber(Math.max(-input.firstLoginNumber(), clientFirstLoginNumber));
         }
-        lastLinkSequence = forwarder.forward(session, massCancelInput, 0, MASS_CANCEL_COST, arrivalNs);
+        // Each of the member's sessions takes the matcher at most as long as an order.
+        int cost =
+                MASS_CANCEL_COST + ((input.request().flags() & OrderFlags.ALL_SESSIONS) == 0 ? 0 : memberSessionCount);
+        lastLinkSequence = forwarder.forward(session, massCancelInput, 0, cost, arrivalNs);
     }
 
     private void forwardPendingInput(OrderInputDecoder input, long arrivalNs) {

@@ -110,6 +110,10 @@ public final class Directory {
         return policiesByMember.computeIfAbsent(member, unused -> new MemberPolicy());
     }
 
+    public int countTradingSessions(String member) {
+        return tradingAccountsByMember.getOrDefault(member, List.of()).size();
+    }
+
     /** Returns the sessions whose reports {@code account} receives. Those of a removed account remain its member's. */
     public Set<Integer> getReadableSessions(Account account) {
         if (account.protocol().isTrading()) {

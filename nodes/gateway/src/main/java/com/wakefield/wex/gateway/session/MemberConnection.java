@@ -1,5 +1,6 @@
 package com.wakefield.wex.gateway.session;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -72,6 +73,8 @@ public final class MemberConnection implements ConnectionHandler {
     /** Above any member's round trip, and far below the time that a stopping process has for its drain. */
     private static final long STOP_SENDING_TIMEOUT_NS = MILLISECONDS.toNanos(250);
 
+    private static final long ANSWER_POLL_INTERVAL_NS = MILLISECONDS.toNanos(1);
+
     /** The client library asks for the time twice a second, so its idle session then needs no heartbeats. */
     private static final long TIMED_HEARTBEAT_INTERVAL_NS = MILLISECONDS.toNanos(750);
 
@@ -92,6 +95,7 @@ public final class MemberConnection implements ConnectionHandler {
     private @Nullable MemberLogin login;
     private @Nullable Timer disconnectTimer;
     private boolean isRefused;
+    private boolean isRejected;
     private boolean isVerifyingConfig;
     private boolean isLoginClosed;
     private boolean forwardsQueries;
@@ -166,6 +170,10 @@ public final class MemberConnection implements ConnectionHandler {
         return resumePositions;
     }
 
+    boolean isRejected() {
+        return isRejected;
+    }
+
     boolean isVerifyingConfig() {
         return isVerifyingConfig;
     }
@@ -235,12 +243,23 @@ public final class MemberConnection implements ConnectionHandler {
             return;
         }
         connection.append(new StopSendingEncoder());
-        disconnectTimer = loop.createTimer(() -> connection.disconnect(DisconnectReason.CLOSED, cause));
+        long deadlineNs = loop.getNowNs() + STOP_SENDING_TIMEOUT_NS;
+        disconnectTimer = loop.createTimer(() -> disconnectIfAnswered(cause, deadlineNs));
         disconnectTimer.schedule(STOP_SENDING_TIMEOUT_NS);
+    }
+
+    /** The member's next login would overtake the orders that are still on their way from here. */
+    private void disconnectIfAnswered(String cause, long deadlineNs) {
+        if (loop.getNowNs() < deadlineNs && requireNonNull(login).awaitsAnswer()) {
+            requireNonNull(disconnectTimer).schedule(ANSWER_POLL_INTERVAL_NS);
+        } else {
+            connection.disconnect(DisconnectReason.CLOSED, cause);
+        }
     }
 
     /** Ends the login and closes the connection. */
     void reject(LoginRejectReason reason, int currentLoginNumber) {
+        isRejected = true;
         connection
                 .append(new LoginRejectedEncoder())
                 .tradingDay(directory.getTradingDay())

@@ -54,6 +54,7 @@ public final class MemberLogin {
     private final LoginId id;
     private final int gracePeriodMs;
     private final long highestSentOrderId;
+    private final boolean predatesConfirmations;
     private final short flags;
     private final ReplayStart replayStart;
     private final long startNs;
@@ -96,6 +97,7 @@ public final class MemberLogin {
                 account.session(), login.loginNumber(), loop.getRandom().nextLong(1, Long.MAX_VALUE), login.clientId());
         this.gracePeriodMs = gracePeriodMs;
         this.highestSentOrderId = login.highestSentOrderId();
+        this.predatesConfirmations = login.actingVersion() < LoginDecoder.highestSentOrderIdSinceVersion();
         this.flags = login.loginFlags();
         this.replayStart = login.replayStart();
         this.startNs = loop.getNowNs();
@@ -111,7 +113,8 @@ public final class MemberLogin {
                 new RequestRouter(loop, directory, account, id.number(), output, routes, member.getCodecs());
         this.pollTimer = loop.createTimer(this::poll);
         pollTimer.scheduleRepeating(Timeouts.DEFAULTS.heartbeatIntervalNs());
-        partitions.forEach(this::addPartition);
+        int memberSessionCount = directory.countTradingSessions(account.member());
+        partitions.forEach(partition -> addPartition(partition, memberSessionCount));
         member.getRedirector().addLogin(this);
         advancePhase();
     }
@@ -165,6 +168,10 @@ public final class MemberLogin {
         return routes[partition].hasWaitingInput();
     }
 
+    boolean awaitsAnswer() {
+        return Arrays.stream(routes).anyMatch(SessionRoute::awaitsAnswer);
+    }
+
     /** Returns whether the member can look for a better gateway while it trades through this one. */
     public boolean forwardsQueries() {
         return phase == Phase.ACCEPTED && member.forwardsQueries();
@@ -192,14 +199,18 @@ public final class MemberLogin {
         member.getRedirector().removeLogin(this);
         Arrays.stream(routes).forEach(SessionRoute::close);
         for (PartitionClient partition : partitions) {
-            partition.getLogins().closeLogin(id, routes[partition.getIndex()].isConfirmed());
+            boolean isConfirmed = routes[partition.getIndex()].isConfirmed();
+            partition.getLogins().closeLogin(id, isConfirmed);
+            if (!isConfirmed && isTrading && predatesConfirmations && isAccepted() && !member.isRejected()) {
+                partition.getLogins().submitClosedLogin(encodeInput(partition));
+            }
         }
         streams.close();
     }
 
-    private void addPartition(PartitionClient partition) {
+    private void addPartition(PartitionClient partition, int memberSessionCount) {
         int index = partition.getIndex();
-        routes[index] = new SessionRoute(loop, partition, output, id);
+        routes[index] = new SessionRoute(loop, partition, output, id, !predatesConfirmations, memberSessionCount);
         partition.getLogins().addConnectedLogin(id, this::onSessionInUse);
         inUseProbes[index] = new LoginProbe(partition, id, LoginFlags.REJECT_IF_IN_USE);
         effectProbes[index] = new LoginProbe(partition, id, LoginFlags.NONE);
@@ -324,25 +335,22 @@ public final class MemberLogin {
         if (phase == Phase.CHECKING_POSITIONS && isPhaseComplete(this::isChecked)) {
             phase = Phase.AWAITING_CONFIRMATIONS;
             phaseDeadlineNs = loop.getNowNs() + Timeouts.DEFAULTS.settlingTimeNs();
-            partitions.forEach(this::submitInput);
+            partitions.forEach(partition -> partition.getLogins().submitInput(id, encodeInput(partition)));
         }
         if (phase == Phase.AWAITING_CONFIRMATIONS && isPhaseComplete(index -> routes[index].isConfirmed())) {
             acceptLogin();
         }
     }
 
-    private void submitInput(PartitionClient partition) {
-        int inputFlags = flags | resumeChecks[partition.getIndex()].computeLoginFlags(replayStart);
-        partition
-                .getLogins()
-                .submitInput(
-                        id,
-                        id.encodeInput(input -> input.cancelOnDisconnectMs(gracePeriodMs)
-                                .openingLoginNumber(
-                                        member.getResumePositions().getOpeningLoginNumber(partition.getIndex()))
-                                .openingHistoryId(member.getResumePositions().getOpeningHistoryId(partition.getIndex()))
-                                .highestSentOrderId(highestSentOrderId)
-                                .loginFlags((short) inputFlags)));
+    private UnsafeBuffer encodeInput(PartitionClient partition) {
+        int index = partition.getIndex();
+        ResumePositions positions = member.getResumePositions();
+        int inputFlags = flags | resumeChecks[index].computeLoginFlags(replayStart);
+        return id.encodeInput(input -> input.cancelOnDisconnectMs(gracePeriodMs)
+                .openingLoginNumber(positions.getOpeningLoginNumber(index))
+                .openingHistoryId(positions.getOpeningHistoryId(index))
+                .highestSentOrderId(highestSentOrderId)
+                .loginFlags((short) inputFlags));
     }
 
     private boolean isPhaseComplete(IntPredicate hasAnswered) {

@@ -166,6 +166,24 @@ class TakeoverTest {
         assertThat(oldHost.getCloseText()).contains("SUPERSEDED");
     }
 
+    @Test
+    void shouldRejectASupersededHostWhileItsStandbysLoginIsNotYetApplied() {
+        TestMember oldHost = exchange.logIn(1, 0);
+        oldHost.getProcess().pause();
+        oldHost.getProcess().resetConnections(1);
+        List.of(0, 1).forEach(exchange::pausePartition);
+        PlainMember standby =
+                new PlainMember(exchange, 1, 0, login -> login.loginNumber(2).clientId(7));
+        oldHost.getProcess().resume();
+        reconnectTwice(oldHost);
+
+        List.of(0, 1).forEach(exchange::resumePartition);
+        exchange.runForMs(5_000);
+
+        assertThat(oldHost.getTerminationCause()).contains("another login took over");
+        assertThat(standby.getConnection().isOpen()).isTrue();
+    }
+
     private void reconnectTwice(TestMember member) {
         for (int count = 0; count < 2; count++) {
             exchange.runForMs(500);

@@ -95,9 +95,9 @@ public final class StreamHistories {
         return chain.getIdAt(getLoginEpoch(session)) != chain.getLastId();
     }
 
-    /** Returns whether the last login of {@code session} is of the newest history, and {@code historyId} is another. */
-    public boolean hasLoginAfter(int session, long historyId) {
-        return historyId != History.NO_ID && historyId != chain.getLastId() && !needsLoginRenewal(session);
+    /** Returns whether {@code historyId} names a history other than the newest, which a restore may have lost. */
+    public boolean isEarlierHistory(long historyId) {
+        return historyId != History.NO_ID && historyId != chain.getLastId();
     }
 
     public long getLoginEpoch(int session) {
