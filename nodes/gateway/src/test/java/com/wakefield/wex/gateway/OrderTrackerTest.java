@@ -13,14 +13,19 @@ import com.wakefield.wex.client.tracking.OrderTracker;
 import com.wakefield.wex.client.tracking.TrackedOrder;
 import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
 import com.wakefield.wex.testsupport.SimulatedDisk;
+import com.wakefield.wex.testsupport.SimulatedNetwork;
 import com.wakefield.wex.testsupport.SimulatedProcess;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -28,6 +33,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The client library's {@link OrderTracker}, against a simulated exchange. */
@@ -203,6 +209,126 @@ class OrderTrackerTest {
                 .containsExactlyInAnyOrderElementsOf(dropCopy.getOrders().stream()
                         .map(TrackedOrder::toString)
                         .toList());
+    }
+
+    @Test
+    void shouldCountTheFillsThatCrossAReplace() {
+        TrackedOrder order = tracker.enter(ACME, Side.BUY, 1_000, TEN_DOLLARS);
+        exchange.runForMs(100);
+
+        seller.enter(1, ACME, Side.SELL, 600);
+        exchange.getSimulation().runFor(Duration.ofNanos(100_000));
+        tracker.replace(order, 100, TEN_DOLLARS);
+        exchange.runForMs(100);
+
+        assertThat(reportTypes).containsExactly(ReportType.ACCEPTED, ReportType.FILLED, ReportType.REPLACED);
+        assertThat(order.getExecutedQuantity()).isEqualTo(600);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldKeepAnOrderPendingWhoseResendIsUnavailable(boolean hasArrived) {
+        SimulatedNetwork network = exchange.getSimulation().getNetwork();
+        String gatewayHost = exchange.getGateway(0).host();
+        (hasArrived ? network.getLink(gatewayHost, "tracker") : network.getLink("tracker", gatewayHost))
+                .setBlocked(true);
+        TrackedOrder order = tracker.enter(ACME, Side.BUY, 100, TEN_DOLLARS);
+        exchange.runForMs(10);
+        exchange.getProcess(exchange.getGateway(0)).crash();
+        exchange.pauseNodes(exchange.getReplicas(0));
+        exchange.waitUntil(() -> reportTypes.contains(ReportType.UNAVAILABLE));
+        assertThat(order.isPending()).isTrue();
+
+        exchange.resumePartition(0);
+        exchange.waitUntil(tracker::isReady);
+
+        assertThat(order.isPending()).isFalse();
+        assertThat(order.isAccepted()).isEqualTo(hasArrived);
+        assertThat(tracker.getOrders()).isEqualTo(hasArrived ? List.of(order) : List.of());
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DAY", "ON_CLOSE"})
+    void shouldNotTurnAnotherOrderIntoAQuote(TimeInForce timeInForce) {
+        tracker.enter(ACME, Side.BUY, 5_000, TEN_DOLLARS - 100, timeInForce, OrderFlags.NONE, Attributes.NONE);
+        sellShares(100);
+
+        tracker.setQuote(ACME, Side.BUY, 100, TEN_DOLLARS);
+        exchange.runForMs(100);
+
+        assertThat(reportTypes).containsExactly(ReportType.ACCEPTED, ReportType.CANCELED, ReportType.REJECTED);
+    }
+
+    @Test
+    void shouldWithdrawAQuoteWhileAnotherPartitionIsDown() {
+        tracker.setQuote(ACME, Side.BUY, 100, TEN_DOLLARS);
+        exchange.pausePartition(1);
+        process.resetConnections(1);
+        exchange.runForMs(3_000);
+
+        assertThat(tracker.setQuote(ACME, Side.BUY, 0, 0)).isFalse();
+        exchange.runForMs(100);
+
+        assertThat(tracker.getOrders()).isEmpty();
+    }
+
+    /** Fills cross replaces, answers are lost, and resends meet a partition that is down. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void shouldShowInEachReturnedOrderWhatItsReportsSay(int seed) {
+        Random random = new Random(seed);
+        TestMember dropCopy = exchange.logIn(DROP_COPY_SESSION);
+        List<TrackedOrder> orders = new ArrayList<>();
+        for (int step = 1; step <= 2_000; step++) {
+            List<TrackedOrder> openOrders = tracker.getOrders();
+            int quantity = random.nextInt(1, 500);
+            if (random.nextInt(3) == 0) {
+                seller.getSession()
+                        .enter(
+                                seller.getSession().getNextOrderId(),
+                                ACME,
+                                Side.SELL,
+                                quantity,
+                                TEN_DOLLARS,
+                                TimeInForce.IOC);
+            } else if (tracker.isReady() && (openOrders.size() < 2 || step % 200 > 190)) {
+                orders.add(tracker.enter(ACME, Side.BUY, 2 * quantity, TEN_DOLLARS));
+            } else if (tracker.isReady()) {
+                tracker.replace(openOrders.get(random.nextInt(openOrders.size())), quantity, TEN_DOLLARS);
+            }
+            exchange.getSimulation().runFor(Duration.ofNanos(random.nextInt(300_000)));
+            if (step % 200 == 0) {
+                exchange.pauseNodes(exchange.getReplicas(0));
+                process.resetConnections(1);
+                exchange.runForMs(random.nextInt(1_500));
+                exchange.resumePartition(0);
+                exchange.runForMs(1_000);
+            }
+        }
+
+        assertThat(reportTypes).contains(ReportType.UNAVAILABLE);
+        assertThat(orders).containsAll(tracker.getOrders()).noneMatch(TrackedOrder::isPending);
+        for (TrackedOrder order : orders) {
+            assertFiguresFollowFromReports(order, dropCopy.getReports());
+        }
+    }
+
+    private static void assertFiguresFollowFromReports(TrackedOrder order, List<TestMember.Received> reports) {
+        List<TestMember.Received> events = reports.stream()
+                .filter(report -> report.firstOrderId() == order.getFirstOrderId())
+                .filter(report -> EnumSet.of(ReportType.ACCEPTED, ReportType.REPLACED, ReportType.FILLED)
+                        .contains(report.type()))
+                .toList();
+        int executedQuantity = events.stream()
+                .filter(event -> event.type() == ReportType.FILLED)
+                .mapToInt(TestMember.Received::quantity)
+                .sum();
+        assertThat(List.of(order.isAccepted(), order.getLeavesQuantity(), order.getExecutedQuantity()))
+                .as(order.toString())
+                .isEqualTo(List.of(
+                        !events.isEmpty(),
+                        events.isEmpty() ? 0 : events.get(events.size() - 1).leavesQuantity(),
+                        executedQuantity));
     }
 
     private OrderTracker startTracker(int session) {

@@ -11,6 +11,7 @@ import com.wakefield.wex.client.tracking.CheckpointStore.Checkpoint;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.attribute.Attributes;
+import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +53,10 @@ public final class OrderTracker implements AutoCloseable {
     private final Listener listener;
     private final @Nullable CheckpointStore checkpoints;
     private final Long2ObjectHashMap<TrackedOrder> ordersByRequestId = new Long2ObjectHashMap<>();
+
+    /** The requests that got UNAVAILABLE while the reports of an earlier copy could still follow. */
+    private final LongHashSet undecidedRequestIds = new LongHashSet();
+
     private final Timer resetTimer;
     private final Timer checkpointTimer;
     private TradingSession session;
@@ -141,6 +147,7 @@ public final class OrderTracker implements AutoCloseable {
             Attributes attributes) {
         requireReady();
         TrackedOrder order = new TrackedOrder(sessionId, session.getNextOrderId(), symbol, side, price, quantity);
+        order.setTerms(timeInForce, flags);
         addRequest(
                 session.enter(order.getFirstOrderId(), symbol, side, quantity, price, timeInForce, flags, attributes),
                 order);
@@ -163,27 +170,33 @@ public final class OrderTracker implements AutoCloseable {
     }
 
     /**
-     * Sends the requests that leave exactly one post-only order on {@code side}, or none if {@code quantity} is 0.
+     * Sends the requests that leave exactly one post-only order on {@code side}, or none if {@code quantity} is 0. It
+     * replaces an order only if this object has entered it as post-only for the day, and cancels all others.
      *
-     * @return false if it sent nothing because the tracker is not ready or a request on that side is unanswered. A
-     *     request can also be refused, so call it again periodically
+     * @return false if the tracker is not ready or a request on that side is unanswered. It then sends only the cancels
+     *     for a {@code quantity} of 0. A request can also be refused, so call it again periodically
      */
     public boolean setQuote(long symbol, Side side, int quantity, int price) {
         List<TrackedOrder> orders = getOrders(symbol).stream()
                 .filter(order -> order.getSide() == side)
                 .toList();
         if (!isReady() || orders.stream().anyMatch(TrackedOrder::isPending)) {
+            // One partition's outage must not leave the quotes in the others.
+            if (quantity == 0 && session.isLoggedIn()) {
+                orders.stream().filter(order -> !order.isPending()).forEach(this::cancel);
+            }
             return false;
         }
-        orders.stream().skip(quantity == 0 ? 0 : 1).forEach(this::cancel);
-        if (quantity == 0) {
-            return true;
-        }
-        if (orders.isEmpty()) {
+
+        Optional<TrackedOrder> quote = orders.stream()
+                .filter(order -> quantity != 0 && order.isQuote())
+                .findFirst();
+        orders.stream().filter(order -> order != quote.orElse(null)).forEach(this::cancel);
+        if (quote.isEmpty() && quantity != 0) {
             enter(symbol, side, quantity, price, TimeInForce.DAY, OrderFlags.POST_ONLY, Attributes.NONE);
-        } else if (orders.get(0).getPrice() != price || orders.get(0).getLeavesQuantity() != quantity) {
-            replace(orders.get(0), quantity, price);
         }
+        quote.filter(order -> order.getPrice() != price || order.getLeavesQuantity() != quantity)
+                .ifPresent(order -> replace(order, quantity, price));
         return true;
     }
 
@@ -211,7 +224,7 @@ public final class OrderTracker implements AutoCloseable {
 
     private void addRequest(long requestId, TrackedOrder order) {
         ordersByRequestId.put(requestId, order);
-        order.onRequest();
+        order.onRequest(requestId);
     }
 
     private void applyReport(ReportDecoder report) {
@@ -224,18 +237,38 @@ public final class OrderTracker implements AutoCloseable {
             portfolio.applyReport(report);
             hasChangedSinceCheckpoint = true;
         }
-        TrackedOrder order = ordersByRequestId.remove(report.requestId());
-        if (order != null) {
-            order.onAnswer();
-            // A cancel has no order ID. If an earlier copy of the enter took effect, its reports add the order again.
-            if (!order.isAccepted() && report.orderId() == order.getFirstOrderId()) {
-                order.onRefusal();
-                portfolio.removeOrder(order);
-            }
+        if (mayHaveEarlierCopy(report) && ordersByRequestId.containsKey(report.requestId())) {
+            undecidedRequestIds.add(report.requestId());
+        } else {
+            finishRequest(report.requestId());
         }
         if (hasVoidReports) {
             resetTimer.schedule(0);
         }
+    }
+
+    /** Once the session has caught up, it has the reports of all earlier logins. */
+    private boolean mayHaveEarlierCopy(ReportDecoder answer) {
+        return answer.reportType() == ReportType.UNAVAILABLE
+                && !session.isCaughtUp()
+                && answer.reason() != Reason.EXPIRED_UNSENT
+                && answer.reason() != Reason.CANCELED_UNSENT
+                && answer.reason() != Reason.THROTTLED_UNSENT;
+    }
+
+    private void finishRequest(long requestId) {
+        TrackedOrder order = ordersByRequestId.remove(requestId);
+        if (order != null) {
+            order.onAnswer(requestId);
+            if (order.getLeavesQuantity() == 0) {
+                portfolio.removeOrder(order);
+            }
+        }
+    }
+
+    private void finishUndecidedRequests() {
+        undecidedRequestIds.forEach(this::finishRequest);
+        undecidedRequestIds.clear();
     }
 
     /** Waits for the answers, because closing the session would discard an unanswered cancel. */
@@ -245,6 +278,7 @@ public final class OrderTracker implements AutoCloseable {
                     .withReplay(ReplayStart.START_OF_DAY, List.of())
                     .withHighestSentOrderId(session.getHighestOrderId());
             session.close();
+            finishUndecidedRequests();
             clearPortfolio();
             session = new TradingSession(loop, replayOptions, new Events());
             listener.onReset();
@@ -289,6 +323,7 @@ public final class OrderTracker implements AutoCloseable {
 
         @Override
         public void onCaughtUp() {
+            finishUndecidedRequests();
             if (!hasVoidReports) {
                 listener.onCaughtUp();
             }

@@ -1,8 +1,10 @@
 package com.wakefield.wex.client.tracking;
 
+import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.codec.TimeInForce;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -14,9 +16,11 @@ public final class TrackedOrder {
     private final long symbol;
     private final Side side;
     private int price;
-    private int totalQuantity;
+    private int executedQuantity;
     private int leavesQuantity;
     private boolean accepted;
+    private boolean isQuote;
+    private long enterRequestId;
     private int pendingRequestCount;
 
     TrackedOrder(int session, long firstOrderId, long symbol, Side side, int price, int quantity) {
@@ -25,7 +29,6 @@ public final class TrackedOrder {
         this.symbol = symbol;
         this.side = side;
         this.price = price;
-        this.totalQuantity = quantity;
         this.leavesQuantity = quantity;
     }
 
@@ -56,14 +59,14 @@ public final class TrackedOrder {
 
     /** Returns the shares that count toward a replace's total: all that have traded, in broken trades too. */
     public int getExecutedQuantity() {
-        return Math.max(0, totalQuantity - leavesQuantity);
+        return executedQuantity;
     }
 
     public boolean isAccepted() {
         return accepted;
     }
 
-    /** Returns whether an enter, replace or cancel of this order is unanswered. */
+    /** Returns whether the outcome of an enter, replace or cancel of this order is still unknown. */
     public boolean isPending() {
         return pendingRequestCount > 0;
     }
@@ -73,17 +76,28 @@ public final class TrackedOrder {
         return "order " + firstOrderId + " of session " + session + ": " + side + " " + leavesQuantity + " at " + price;
     }
 
-    void onRequest() {
+    /** Returns whether the order is known to be post-only and for the day. No report says so. */
+    boolean isQuote() {
+        return isQuote;
+    }
+
+    void setTerms(TimeInForce timeInForce, int flags) {
+        isQuote = timeInForce == TimeInForce.DAY && (flags & OrderFlags.POST_ONLY) != 0;
+    }
+
+    void onRequest(long requestId) {
+        if (!accepted && enterRequestId == 0) {
+            enterRequestId = requestId;
+        }
         pendingRequestCount++;
     }
 
-    void onAnswer() {
+    /** Call this after {@link #applyEvent}, once the request's outcome is final. */
+    void onAnswer(long requestId) {
         pendingRequestCount--;
-    }
-
-    void onRefusal() {
-        totalQuantity = 0;
-        leavesQuantity = 0;
+        if (!accepted && requestId == enterRequestId) {
+            leavesQuantity = 0;
+        }
     }
 
     void applyEvent(ReportDecoder event) {
@@ -91,9 +105,8 @@ public final class TrackedOrder {
         if (type == ReportType.ACCEPTED || type == ReportType.REPLACED) {
             accepted = true;
             price = event.price();
-            totalQuantity = event.quantity();
-        } else if (type == ReportType.CANCELED) {
-            totalQuantity -= event.quantity();
+        } else if (type == ReportType.FILLED) {
+            executedQuantity += event.quantity();
         }
         leavesQuantity = event.leavesQuantity();
     }
@@ -104,7 +117,7 @@ public final class TrackedOrder {
         output.writeLong(symbol);
         output.writeByte(side.value());
         output.writeInt(price);
-        output.writeInt(totalQuantity);
+        output.writeInt(executedQuantity + leavesQuantity);
         output.writeInt(leavesQuantity);
     }
 
@@ -116,7 +129,9 @@ public final class TrackedOrder {
                 Side.get(input.readByte()),
                 input.readInt(),
                 input.readInt());
+        int totalQuantity = order.leavesQuantity;
         order.leavesQuantity = input.readInt();
+        order.executedQuantity = totalQuantity - order.leavesQuantity;
         order.accepted = true;
         return order;
     }
