@@ -4,7 +4,7 @@
 define_mutation no-resend-after-failover InputForwarder \
   'window.resendAll(link, scheduler.hasOverdueCancel());' ''
 define_mutation busy-for-a-possibly-effective-id SessionRoute \
-  'isFinal = isUnusedId(input.request(), Booleans.decode(input.knownDuplicate()));' 'isFinal = true;'
+  'isFinal = isUnusedId(input.request(), Booleans.decode(input.knownDuplicate()))' 'isFinal = true'
 define_mutation forward-a-retry-of-a-busy-id RequestRouter \
   'Booleans.encode(knownDuplicate)' 'Booleans.encode(false)'
 define_mutation skip-missed-reports ReportStream \
@@ -152,3 +152,16 @@ test=gateway.forwarding.SaturatedGatewayTest#shouldThrottleNoCancelAndNoOrderAft
 test=gateway.routing.SlowMachineTest#shouldNotShareAGatewayForASmallGain \
   define_mutation share-a-gateway-for-a-small-gain SessionBalancer \
   'healthMeter.getLargeGainThresholdNs()' 'healthMeter.getMoveThresholdNs()'
+
+# Drop copies
+define_mutation release-an-event-beyond-the-watermark ReportMerger \
+  ' && isBeforeWatermark(report.time)' ''
+test=gateway.session.SessionInUseTest#shouldRejectASecondClientOfADropCopy \
+  define_mutation register-only-trading-logins MemberLogin \
+  'partition.getLogins().addConnectedLogin(' 'if (isTrading) partition.getLogins().addConnectedLogin('
+test=gateway.session.SessionInUseTest#shouldEndALoginWhoseRefusalIsLost \
+  define_mutation wait-for-a-refused-login-forever MemberLogin \
+  'effectProbes[partition].precedes(status)' 'false'
+test=gateway.session.GatewayDrainTest#shouldRefuseNoOrderThatIsStillOnItsWayToThePartition \
+  define_mutation drain-before-the-answers MemberConnection \
+  'requireNonNull(login).awaitsAnswer()' 'false'

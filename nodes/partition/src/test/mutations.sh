@@ -6,7 +6,10 @@ define_mutation journal-resent-inputs-again Sequencer \
   'linkSequence != link.linkSequence + 1' 'false'
 test=gateway.session.SessionInUseTest#shouldRejectTheLoginWhileAnotherClientIsConnected \
   define_mutation displace-a-connected-client LoginFilter \
-  'disconnectMonitor.hasOtherClient(login)' 'false'
+  'isInUse = disconnectMonitor.hasOtherClient(login)' 'isInUse = false'
+test=gateway.session.TakeoverTest#shouldRejectASupersededHostWhileItsStandbysLoginIsNotYetApplied \
+  define_mutation ignore-an-unapplied-takeover LoginFilter \
+  'sequenced != null && sequenced.number() > appliedNumber' 'false'
 test=gateway.session.SessionInUseTest#shouldWaitUntilANewPrimaryKnowsTheLoginsOfAllGateways \
   define_mutation displace-a-client-that-a-new-primary-does-not-know LoginFilter \
   ' && !disconnectMonitor.isAwaitingGateways()' ''

@@ -4,7 +4,6 @@ import static com.wakefield.wex.gateway.TestExchange.ACME;
 import static com.wakefield.wex.gateway.TestExchange.DROP_COPY_SESSION;
 import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
 import static com.wakefield.wex.protocol.codec.ReportType.CANCELED;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.client.TradingSession;
@@ -12,10 +11,7 @@ import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.gateway.PlainMember;
 import com.wakefield.wex.gateway.TestExchange;
 import com.wakefield.wex.gateway.TestMember;
-import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.protocol.LoginFlags;
-import com.wakefield.wex.replication.consensus.Replica;
-import com.wakefield.wex.transport.node.Node;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -138,15 +134,10 @@ class SessionInUseTest {
         TestMember tool = connectTool(LoginFlags.REJECT_IF_IN_USE);
         exchange.waitUntil(tool.getSession()::isLoggedIn);
         exchange.resumePartition(0);
-        exchange.waitUntil(() -> exchange.getReplicas(0).stream()
-                .anyMatch(replica -> exchange.getNode(replica).getRole() == Node.Role.PRIMARY));
+        exchange.waitUntil(exchange.getNode(exchange.getGateway(0))::isReady);
         NodeConfig primary = exchange.getPrimary(0);
-        Replica<?> replica = ((ReplicaNode) exchange.getNode(primary)).getReplica();
-        exchange.getLink(exchange.getGateway(0), primary).setFixedDelayNs(MILLISECONDS.toNanos(2));
-        long position = replica.getEndPosition();
-        exchange.waitUntil(() -> replica.getEndPosition() > position);
         exchange.getLink(primary, exchange.getGateway(0)).setBlocked(true);
-        exchange.runForMs(5);
+        exchange.runForMs(15);
         exchange.getProcess(primary).getHost().losePower();
         exchange.runForMs(10_000);
 
