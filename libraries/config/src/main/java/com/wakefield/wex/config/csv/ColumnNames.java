@@ -1,20 +1,28 @@
 package com.wakefield.wex.config.csv;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
 
 /** Recognizes a column name that was probably meant to be another. Names are those of {@link CsvHeader}. */
 final class ColumnNames {
+    private static final Set<String> UNITS = Set.of("percent", "ms", "second");
+
     private ColumnNames() {}
 
     /**
      * Returns whether {@code name} has the first word of {@code expectedName}, in full or with one typing error after
      * its first letter. For {@code collar_percent}, examples are {@code collar_%}, {@code pricecollar} and
-     * {@code colar_pct}.
+     * {@code colar_pct}. Its last word counts too, unless that is a unit, as does the verb of a participle.
      */
     static boolean isSimilar(String name, String expectedName) {
         String keyword = expectedName.replaceFirst("_.*", "");
+        String lastWord = expectedName.replaceFirst(".*_", "");
+        List<String> words = List.of(name.split("[^a-z]+"));
         return name.contains(keyword)
-                || Arrays.stream(name.split("[^a-z]+"))
+                || (words.contains(lastWord) && !UNITS.contains(lastWord))
+                || words.stream().anyMatch(word -> keyword.matches(word + ".?ed"))
+                || words.stream()
                         .anyMatch(word -> word.startsWith(keyword.substring(0, 1)) && differsByOneEdit(word, keyword));
     }
 

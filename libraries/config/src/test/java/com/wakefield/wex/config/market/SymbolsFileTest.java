@@ -89,6 +89,9 @@ class SymbolsFileTest {
         "CollarPercent, collar_percent",
         "colar_percent, collar_percent",
         "coller, collar_percent",
+        "Tier, luld_tier",
+        "price band tier, luld_tier",
+        "pin, pinned",
         "weights, weight",
         "wieght, weight"
     })
