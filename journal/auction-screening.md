@@ -13,7 +13,7 @@ Rule 201 and the notional limit concern the price at which an order trades. For 
 | Cancel at the price, and price again until nothing is canceled | Rejected: a ladder of orders forces one round per tick, so a member could prolong the auction |
 | **Two such rounds, and then one against the whole collar** | Chosen. No order trades against either rule, and the last round needs two earlier ones to have canceled something |
 
-A short sale that is wholly displayed is exempt, since it was displayed above the bid. A reserve order is not. The bid is the best displayed one, also in a crossed book, where that is the stricter choice.
+A short sale that is wholly displayed is exempt, since it was displayed above the bid. An order with shares in reserve is not. The bid is the best displayed one, also in a crossed book, where that is the stricter choice.
 
 ## Steps
 

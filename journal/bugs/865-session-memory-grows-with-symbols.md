@@ -12,4 +12,4 @@ Status: fixed.
 
 **Test.** `MemoryTest.shouldNotAllocateAListForEverySymbolInEverySession`, and `ReferenceEquivalenceTest` for the sparse lists.
 
-**Cost.** 104 planned bytes per order and matcher. The requests of a session with sparse lists are not prefetched.
+**Cost.** 104 planned bytes per order and matcher. With the other additions to the plan, a replica with 4 GiB allows 3.5 million open orders instead of 5. The requests of a session with sparse lists are not prefetched.

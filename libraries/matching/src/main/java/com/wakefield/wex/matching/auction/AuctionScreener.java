@@ -88,7 +88,7 @@ final class AuctionScreener {
     private Reason checkOrder(OrderBook book, long order) {
         if (book.shortSales.isInEffect()
                 && OrderExtensions.isShortSale(order)
-                && !Order.isDisplayed(order)
+                && !isFullyDisplayed(order)
                 && book.isAtOrBelowBestBid(Math.max(lowPrice, Order.getPrice(order)))) {
             return Reason.SHORT_SALE_PRICE;
         }
@@ -97,6 +97,12 @@ final class AuctionScreener {
         return maxNotional != 0 && (long) Order.getOpenQuantity(order) * highPrice > maxNotional
                 ? Reason.NOTIONAL_LIMIT
                 : Reason.NONE;
+    }
+
+    private boolean isFullyDisplayed(long order) {
+        return Order.getQueue(order) == OrderQueue.RESERVE
+                ? Order.getOpenQuantity(state.reserves.getSlice(order)) == Order.getOpenQuantity(order)
+                : Order.isDisplayed(order);
     }
 
     private void moveToNextOrder(OrderBook book) {

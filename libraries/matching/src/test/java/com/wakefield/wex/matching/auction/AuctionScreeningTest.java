@@ -62,6 +62,16 @@ class AuctionScreeningTest extends AuctionFixture {
     }
 
     @Test
+    void shouldTradeAReserveShortSaleWhoseSliceHasAllItsShares() {
+        restrictShortSales();
+        sendInput(AuctionInputs.encodePreOpen());
+        enterOrder(Side.SELL, 1, 500, "10.00", TimeInForce.DAY, SHORT.withDisplayQuantity(500));
+        enterBuy(1, 500, "10.00");
+
+        assertThat(openAndRunStep()).containsExactly("FILLED #1 500@10.00 leaves=0", "FILLED #1 500@10.00 leaves=0");
+    }
+
+    @Test
     void shouldValueASellThatWaitsForAnAuctionAtTheReferencePrice() {
         setNotionalLimit(SELLER, "1000");
 

@@ -152,7 +152,7 @@ final class ReferenceAuctionRun {
     }
 
     private Reason findViolation(ReferenceOrder order, int lowPrice, int highPrice) {
-        boolean isDisplayed = order.isDayLimit() && !order.isHidden() && !order.isReserve();
+        boolean isDisplayed = order.isDayLimit() && !order.isHidden() && order.queuedQuantity == order.openQuantity;
         if (!isDisplayed && !book.shortSales.allowsOrder(order.attributes, Math.max(lowPrice, order.price))) {
             return Reason.SHORT_SALE_PRICE;
         }
