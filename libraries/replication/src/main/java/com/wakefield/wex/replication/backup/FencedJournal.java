@@ -2,7 +2,6 @@ package com.wakefield.wex.replication.backup;
 
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.Recoveries;
-import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.replication.SavedEntry;
 import com.wakefield.wex.replication.consensus.ReplicaState;
 import com.wakefield.wex.replication.log.JournalIndex;
@@ -118,6 +117,6 @@ public final class FencedJournal {
     }
 
     private SegmentFiles openFiles() {
-        return new SegmentFiles(disk, LogKind.JOURNAL, sizes);
+        return new SegmentFiles(disk, sizes, index.copyEpochs());
     }
 }
