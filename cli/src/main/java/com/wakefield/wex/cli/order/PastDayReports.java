@@ -9,6 +9,7 @@ import com.wakefield.wex.protocol.control.ReservedCommandIds;
 import com.wakefield.wex.replication.log.LogVerifier;
 import com.wakefield.wex.replication.metadata.IdentityFile;
 import com.wakefield.wex.replication.segment.LogSizes;
+import com.wakefield.wex.replication.storage.DataDirectory;
 import com.wakefield.wex.replication.storage.SnapshotStore;
 import com.wakefield.wex.transport.disk.Disk;
 import com.wakefield.wex.transport.system.FileSystemDisk;
@@ -79,15 +80,23 @@ public final class PastDayReports {
                         .toList());
     }
 
-    /** Returns the data directories that this host has of {@code nodes} for the day of {@code directory}. */
+    /**
+     * Returns the data directories that this host has of {@code nodes} for the day of {@code directory}. A node that
+     * was down when a restored day ended again has only the void history, which is left out.
+     */
     public static List<Disk> listDirectories(ClusterDirectory directory, List<NodeConfig> nodes) {
-        return nodes.stream()
+        List<Disk> disks = nodes.stream()
                 .map(directory::getDataDirectory)
                 .filter(Files::isDirectory)
                 .<Disk>map(FileSystemDisk::new)
                 .filter(disk -> IdentityFile.read(disk)
                         .filter(identity -> identity.day().precedes(directory.readDay()))
                         .isEmpty())
+                .toList();
+        int recoveryNumber =
+                disks.stream().mapToInt(DataDirectory::readRecoveryNumber).max().orElse(0);
+        return disks.stream()
+                .filter(disk -> DataDirectory.readRecoveryNumber(disk) == recoveryNumber)
                 .toList();
     }
 

@@ -196,17 +196,21 @@ public final class TestReplica implements ReplicaListener {
 
     /** Returns the ID of each input in the intact prefix of a log on disk. */
     public List<Long> readInputIds(LogKind kind) {
+        try (SegmentFiles files = new SegmentFiles(getDisk(), kind, TestReplicaSet.LOG_SIZES)) {
+            return readInputIds(files);
+        }
+    }
+
+    public static List<Long> readInputIds(SegmentFiles files) {
         List<Long> inputIds = new ArrayList<>();
         RecordBuffer records = new RecordBuffer(LogRecord.HEADER_LENGTH + TestReplicaSet.INPUT_LENGTH);
-        try (SegmentFiles files = new SegmentFiles(getDisk(), kind, TestReplicaSet.LOG_SIZES)) {
-            long position = 0;
-            while (records.load(files, position, Long.MAX_VALUE) > 0) {
-                LogRecord record = records.getRecord(0);
-                if (record.getPayloadLength() == TestReplicaSet.INPUT_LENGTH) {
-                    inputIds.add(record.getBuffer().getLong(record.getPayloadOffset()));
-                }
-                position = record.getEndPosition();
+        long position = 0;
+        while (records.load(files, position, Long.MAX_VALUE) > 0) {
+            LogRecord record = records.getRecord(0);
+            if (record.getPayloadLength() == TestReplicaSet.INPUT_LENGTH) {
+                inputIds.add(record.getBuffer().getLong(record.getPayloadOffset()));
             }
+            position = record.getEndPosition();
         }
         return inputIds;
     }

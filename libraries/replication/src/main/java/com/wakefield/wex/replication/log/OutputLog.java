@@ -18,7 +18,7 @@ import org.agrona.DirectBuffer;
 /**
  * The records that the state machine derives from the journal. They are identical on every replica and can be derived
  * again from the last snapshot, so they are written in the background and synced only for a snapshot. The
- * {@link OutputPacer} can defer those writes, until the backlog is nearly full.
+ * {@link OutputPacer} can defer those writes, until the backlog is nearly full or a reader waits for them.
  */
 public final class OutputLog extends CachedLog implements OutputAppender {
     /** Replicas derive these records at different times, so the version changes only with their content. */
@@ -40,6 +40,7 @@ public final class OutputLog extends CachedLog implements OutputAppender {
     private final int fullBacklog;
     private final int maxDeferredBacklog;
     private long submittedPosition;
+    private long awaitedPosition;
     private long writeStartPosition;
     private long syncStartPosition;
     private long lastWriteNs;
@@ -77,9 +78,14 @@ public final class OutputLog extends CachedLog implements OutputAppender {
         int cacheOffset = getCacheOffset(position);
         RecordBuffer chunk = cache.claimChunk(position, getWrittenPosition());
         chunk.getBuffer().putBytes(cacheOffset + LogRecord.HEADER_LENGTH, payload, offset, length);
-        advanceEndPosition(chunk.seal(cacheOffset, FORMAT_VERSION, length, position, 0, 0, 0)
-                .getLength());
+        advanceEndPosition(sealRecord(chunk, cacheOffset, length, position));
         return position;
+    }
+
+    /** Writes the header for the payload that already follows {@code offset}, and returns the record's length. */
+    static int sealRecord(RecordBuffer records, int offset, int payloadLength, long position) {
+        return records.seal(offset, FORMAT_VERSION, payloadLength, position, 0, 0, 0)
+                .getLength();
     }
 
     @Override
@@ -127,6 +133,11 @@ public final class OutputLog extends CachedLog implements OutputAppender {
         syncWorker.execute(task, onComplete);
     }
 
+    /** Ends the deferral of the present records before {@code position}, for which a reader of the files waits. */
+    public void requestWrite(long position) {
+        awaitedPosition = Math.max(awaitedPosition, Math.min(position, getEndPosition()));
+    }
+
     /** Starts a background write if one is due. */
     public void poll(long nowNs) {
         long backlog = getEndPosition() - submittedPosition;
@@ -134,7 +145,9 @@ public final class OutputLog extends CachedLog implements OutputAppender {
         boolean isDue = backlog >= writeLength / 8 || (backlog > 0 && nowNs - lastWriteNs > MAX_WRITE_DELAY_NS);
         if (!writing
                 && isDue
-                && (pacer.mayWrite(submittedPosition, getEndPosition()) || backlog > maxDeferredBacklog)) {
+                && (pacer.mayWrite(submittedPosition, getEndPosition())
+                        || backlog > maxDeferredBacklog
+                        || submittedPosition < awaitedPosition)) {
             int length = getCachedBatchLength(submittedPosition, getEndPosition(), writeLength);
             writeBuffer
                     .getBuffer()

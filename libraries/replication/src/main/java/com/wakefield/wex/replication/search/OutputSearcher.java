@@ -29,6 +29,7 @@ public final class OutputSearcher {
      */
     public <T> CompletableFuture<T> submit(Function<SegmentFiles, T> search) {
         CompletableFuture<T> result = new CompletableFuture<>();
+        log.requestWrite(log.getEndPosition());
         startWhenWritten(log.getEndPosition(), search, result);
         return result;
     }

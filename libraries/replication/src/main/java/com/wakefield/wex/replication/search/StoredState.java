@@ -3,9 +3,9 @@ package com.wakefield.wex.replication.search;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.replication.StateMachine;
+import com.wakefield.wex.replication.log.DerivedOutput;
 import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.replication.log.JournalReader;
-import com.wakefield.wex.replication.log.OutputAppender;
 import com.wakefield.wex.replication.segment.LogSizes;
 import com.wakefield.wex.replication.segment.SegmentFiles;
 import com.wakefield.wex.replication.storage.SnapshotStore;
@@ -16,10 +16,8 @@ import java.util.Optional;
 public final class StoredState {
     private StoredState() {}
 
-    /**
-     * Gives a new {@code state} the newest snapshot and the intact entries after it, and returns their end position.
-     */
-    public static long loadState(Disk disk, LogSizes sizes, StateMachine state) {
+    /** Gives a new {@code state} the newest snapshot and the intact entries after it, and returns its output log. */
+    public static DerivedOutput loadState(Disk disk, LogSizes sizes, StateMachine state) {
         Optional<SnapshotStore.Header> start = SnapshotStore.readNewest(disk, Long.MAX_VALUE, (header, input) -> {
             state.readSnapshot(input);
             return header;
@@ -27,13 +25,16 @@ public final class StoredState {
         if (state.requiresJournalReplay()) {
             throw new IllegalStateException("the snapshot in " + disk + " is of an earlier release");
         }
-        OutputAppender output = new OutputAppender.PositionCounter(
-                start.map(SnapshotStore.Header::outputPosition).orElse(0L));
+        DerivedOutput output = new DerivedOutput(disk, sizes);
         try (JournalReader reader = openJournal(disk, sizes, start)) {
+            output.startAt(start.map(SnapshotStore.Header::outputPosition).orElse(0L));
             for (LogRecord entry = reader.readEntry(); entry != null; entry = reader.readEntry()) {
                 state.apply(entry, output);
             }
-            return reader.getPosition();
+            return output;
+        } catch (RuntimeException e) {
+            output.close();
+            throw e;
         }
     }
 

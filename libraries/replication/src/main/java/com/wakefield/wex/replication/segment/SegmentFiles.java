@@ -29,6 +29,8 @@ public final class SegmentFiles implements AutoCloseable {
     private final int segmentLength;
     private @Nullable DiskFile rawFile;
     private @Nullable CompressedSegment compressedSegment;
+    private @Nullable SegmentFiles tailFiles;
+    private long tailPosition;
     private WriteMode writeMode = WriteMode.BUFFERED;
     private boolean writable;
     private boolean prefersCompressed;
@@ -63,6 +65,12 @@ public final class SegmentFiles implements AutoCloseable {
         unreadPosition = position;
     }
 
+    /** Reads the records from {@code position} on from {@code files}, and closes those with these. */
+    public void setTail(long position, SegmentFiles files) {
+        tailPosition = position;
+        tailFiles = files;
+    }
+
     JournalEpochs getEpochs() {
         return directory.getEpochs();
     }
@@ -73,6 +81,10 @@ public final class SegmentFiles implements AutoCloseable {
      * a read error, {@code destination} has the bytes before it.
      */
     void read(ByteBuffer destination, long position) {
+        if (tailFiles != null && position >= tailPosition) {
+            tailFiles.read(destination, position);
+            return;
+        }
         long nextPosition = position;
         while (destination.hasRemaining()) {
             int limit = limitToSegment(destination, nextPosition);
@@ -192,7 +204,7 @@ public final class SegmentFiles implements AutoCloseable {
     /** Closes the open file. A later access opens it again. */
     @Override
     public void close() {
-        CloseHelper.closeAll(rawFile, compressedSegment);
+        CloseHelper.closeAll(rawFile, compressedSegment, tailFiles);
         rawFile = null;
         compressedSegment = null;
         writable = false;

@@ -6,6 +6,7 @@ import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.replication.log.JournalCopier;
 import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.replication.log.JournalReader;
+import com.wakefield.wex.replication.log.JournalSyncer;
 import com.wakefield.wex.replication.log.LogVerifier;
 import com.wakefield.wex.replication.metadata.DataIdentity;
 import com.wakefield.wex.replication.metadata.ForeignDataException;
@@ -148,6 +149,11 @@ public record DataDirectory(DiskTree directory, DiskTree dataRoot, String nodeNa
             }
         }
         return index;
+    }
+
+    /** Returns the number of the last recovery, restore or promotion in the synced journal on {@code disk}. */
+    public static int readRecoveryNumber(Disk disk) {
+        return Recoveries.getRecoveryNumber(JournalSyncer.readSyncedEnd(disk).lastEpoch());
     }
 
     /** Moves the data aside if its identity file names a day before {@code day}. */

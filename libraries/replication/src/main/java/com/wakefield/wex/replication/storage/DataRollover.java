@@ -1,5 +1,7 @@
 package com.wakefield.wex.replication.storage;
 
+import com.wakefield.wex.replication.log.JournalSyncer;
+import com.wakefield.wex.replication.metadata.DataIdentity;
 import com.wakefield.wex.replication.metadata.IdentityFile;
 import com.wakefield.wex.replication.segment.ArchiveLocation;
 import com.wakefield.wex.replication.segment.SegmentArchiver;
@@ -9,6 +11,7 @@ import com.wakefield.wex.transport.disk.DiskTree;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -116,26 +119,34 @@ public final class DataRollover {
         LOG.info("moved the data in {} to {}/{}", directory, parent, name);
     }
 
-    /**
-     * The node's name may be in use by the day from which a backup was restored, which keeps it, or by an earlier day
-     * of the same date, which was redated and gives it up.
-     */
     private String selectName(DiskTree parent) {
         String unusedName = nodeName;
         for (int number = 2; parent.findSubdirectory(unusedName).isPresent(); number++) {
             unusedName = nodeName + "." + number;
         }
-        boolean supersedesOccupant = parent.findSubdirectory(nodeName)
-                .flatMap(IdentityFile::read)
-                .flatMap(occupant -> IdentityFile.read(directory)
-                        .filter(own -> occupant.day().precedes(own.day())))
-                .isPresent();
-        if (!supersedesOccupant) {
+        if (parent.findSubdirectory(nodeName).filter(this::supersedesOccupant).isEmpty()) {
             return unusedName;
         }
         parent.rename(nodeName, unusedName);
         parent.syncDirectory();
         return nodeName;
+    }
+
+    /**
+     * Readers use the directory with the node's name. The day from which files were restored keeps it. An earlier day
+     * of the same date gives it up, and so does a history that a restore or recovery has made void. Data without a
+     * journal cannot show that, but can be derived again.
+     */
+    private boolean supersedesOccupant(Disk occupant) {
+        Optional<DataIdentity> identity = IdentityFile.read(directory);
+        Optional<DataIdentity> occupantIdentity = IdentityFile.read(occupant);
+        if (identity.isEmpty() || occupantIdentity.isEmpty()) {
+            return false;
+        }
+        return identity.equals(occupantIdentity)
+                ? !occupant.exists(JournalSyncer.FILE_NAME)
+                        || DataDirectory.readRecoveryNumber(directory) > DataDirectory.readRecoveryNumber(occupant)
+                : occupantIdentity.get().day().precedes(identity.get().day());
     }
 
     private static void copyTree(DiskTree source, DiskTree target) {

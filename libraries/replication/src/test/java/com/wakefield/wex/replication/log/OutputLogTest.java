@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.replication.search.OutputSearcher;
 import com.wakefield.wex.replication.segment.LogSizes;
 import com.wakefield.wex.replication.segment.RecordBuffer;
 import com.wakefield.wex.replication.segment.SegmentFiles;
@@ -13,6 +14,7 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.disk.Disk;
 import com.wakefield.wex.transport.node.BackgroundFailures;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -62,6 +64,18 @@ class OutputLogTest {
         assertThat(getBacklog(log)).isBetween(deferredLength * 4 / 10, deferredLength * 6 / 10);
         appendForMs(log, 120);
         assertThat(getBacklog(log)).isLessThan(SIZES.cacheLength());
+    }
+
+    @Test
+    void shouldWriteDeferredRecordsForASearchAndThenDeferAgain() {
+        OutputLog log = openDeferringLog();
+        appendForMs(log, 100);
+
+        CompletableFuture<Boolean> search = new OutputSearcher(loop, log).submit(files -> true);
+        appendForMs(log, 150);
+
+        assertThat(search).isCompleted();
+        assertThat(getBacklog(log)).isGreaterThan(100 * RECORDS_PER_MS * PAYLOAD_LENGTH);
     }
 
     @Test

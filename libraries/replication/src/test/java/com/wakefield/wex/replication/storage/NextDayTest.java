@@ -3,14 +3,21 @@ package com.wakefield.wex.replication.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.cluster.ClusterDay;
+import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.replication.TestReplica;
 import com.wakefield.wex.replication.TestReplicaSet;
+import com.wakefield.wex.replication.TestStateMachine;
+import com.wakefield.wex.replication.log.DerivedOutput;
 import com.wakefield.wex.replication.log.LogVerifier;
 import com.wakefield.wex.replication.metadata.IdentityFile;
+import com.wakefield.wex.replication.search.StoredState;
+import com.wakefield.wex.replication.segment.SegmentDirectory;
+import com.wakefield.wex.replication.segment.SegmentFiles;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -123,6 +130,54 @@ class NextDayTest {
     }
 
     @Test
+    void shouldGiveTheDirectoryOfAVoidHistoryToTheRestoredDayThatEndsAgain() {
+        replicaSet.saveInputs(5);
+        replicaSet.finishBackgroundWork();
+        List<SimulatedDisk.Image> backup = replicaSet.createImages();
+        replicaSet.saveInputs(20);
+        enterSecondDay();
+        for (TestReplica replica : replicas) {
+            replica.crash();
+            replica.getDisk().restoreImage(backup.get(replicas.indexOf(replica)));
+            replica.getRecordDisk().wipe();
+        }
+        replicaSet.setDay(TestReplicaSet.FIRST_DAY);
+        DataDirectory.startOperatorHistory(
+                replicas.get(0).getDisk(), TestReplicaSet.LOG_SIZES, 1, 0, new UnsafeBuffer(new byte[0]));
+        replicas.forEach(TestReplica::start);
+        replicaSet.saveInputs(1);
+        replicaSet.finishBackgroundWork();
+        long expectedCount = countEntries(absentReplica.getDisk());
+
+        enterSecondDay();
+
+        assertThat(countEntries(getPastDisk(2027_01_08)))
+                .isEqualTo(expectedCount)
+                .isLessThan(20);
+    }
+
+    @Test
+    void shouldDeriveTheOutputThatWasUnwrittenAtTheEndOfTheDay() {
+        replicaSet.saveInputs(100);
+        replicaSet.finishBackgroundWork();
+        absentReplica.crash();
+        SimulatedDisk disk = absentReplica.getDisk();
+        long snapshotPosition = SnapshotStore.readHeaders(disk)
+                .mapToLong(SnapshotStore.Header::outputPosition)
+                .max()
+                .orElse(0);
+        long endPosition = absentReplica.getReplica().getOutputLog().getEndPosition();
+        SegmentDirectory directory = SegmentDirectory.scanFiles(disk, LogKind.OUTPUT, TestReplicaSet.LOG_SIZES);
+        directory.truncate((snapshotPosition + endPosition) / 2);
+        assertThat(absentReplica.readInputIds(LogKind.OUTPUT)).hasSizeLessThan(100);
+
+        try (DerivedOutput output = StoredState.loadState(disk, TestReplicaSet.LOG_SIZES, new TestStateMachine());
+                SegmentFiles files = output.openFiles()) {
+            assertThat(TestReplica.readInputIds(files)).isEqualTo(absentReplica.readInputIds(LogKind.JOURNAL));
+        }
+    }
+
+    @Test
     void shouldRefuseAClusterFileOfADayThatItsSetHasLeft() {
         replicaSet.setDay(SECOND_DAY);
         replicas.forEach(TestReplica::enterCurrentDay);
@@ -223,6 +278,12 @@ class NextDayTest {
                     .as("power loss at call %d", callCount)
                     .isEqualTo(entryCount);
         }
+    }
+
+    private void enterSecondDay() {
+        replicaSet.setDay(SECOND_DAY);
+        replicas.forEach(TestReplica::enterCurrentDay);
+        replicaSet.assertConvergence();
     }
 
     private void assertOnlyAllThreeReplicasOpenTheDay() {

@@ -9,8 +9,8 @@ import com.wakefield.wex.partition.admin.ReportSearch;
 import com.wakefield.wex.partition.reports.ReportBlock;
 import com.wakefield.wex.protocol.DeltaCodec;
 import com.wakefield.wex.protocol.ReportListener;
-import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.protocol.control.ReservedCommandIds;
+import com.wakefield.wex.replication.log.DerivedOutput;
 import com.wakefield.wex.replication.log.JournalReader;
 import com.wakefield.wex.replication.search.StoredState;
 import com.wakefield.wex.replication.segment.LogSizes;
@@ -21,14 +21,13 @@ import com.wakefield.wex.transport.disk.Disk;
 /** A partition's state, read from a replica's data directory without the replica. Every method blocks. */
 public final class StoredPartition implements AutoCloseable {
     private final Disk disk;
-    private final LogSizes sizes;
+    private final DerivedOutput output;
     private final PartitionState state = new PartitionState(null);
 
     /** Loads the newest snapshot, and applies the intact entries after it. */
     public StoredPartition(Disk disk, LogSizes sizes) {
         this.disk = disk;
-        this.sizes = sizes;
-        StoredState.loadState(disk, sizes, state);
+        this.output = StoredState.loadState(disk, sizes, state);
     }
 
     /**
@@ -49,7 +48,7 @@ public final class StoredPartition implements AutoCloseable {
     /** Passes on the session's reports from its own blocks of the output log. Returns false at a missing block. */
     public boolean readReports(int session, ReportListener listener) {
         DeltaCodec codec = ReportBlock.createCodec();
-        try (SegmentFiles files = new SegmentFiles(disk, LogKind.OUTPUT, sizes)) {
+        try (SegmentFiles files = output.openFiles()) {
             if (!state.getReports(session).readSealedBlocks(files, block -> block.decode(codec, listener))) {
                 return false;
             }
@@ -59,20 +58,21 @@ public final class StoredPartition implements AutoCloseable {
     }
 
     public OrderEvents searchOrders(OrderQuery query) {
-        try (SegmentFiles files = new SegmentFiles(disk, LogKind.OUTPUT, sizes)) {
+        try (SegmentFiles files = output.openFiles()) {
             return new ReportSearch(state, OrderIdIndex.createEmpty(disk), query).readPage(files);
         }
     }
 
     /** Passes on the fills and breaks of all sessions, or throws an IllegalStateException. */
     public void readTrades(ReportListener listener) {
-        try (SegmentFiles files = new SegmentFiles(disk, LogKind.OUTPUT, sizes)) {
+        try (SegmentFiles files = output.openFiles()) {
             state.getTradeLog().readReports(files, listener);
         }
     }
 
     @Override
     public void close() {
+        output.close();
         state.close();
     }
 }
