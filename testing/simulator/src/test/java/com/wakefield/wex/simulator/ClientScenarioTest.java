@@ -136,6 +136,21 @@ class ClientScenarioTest extends ScriptedScenario {
         assertThat(exchange.getSubscribers()).allMatch(Subscriber::isCaughtUp);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"PUBLISHER", "RELAY"})
+    void shouldDelayNoOrderWhileTheSocketsOfAFrozenFeedFillUp(NodeKind kind) {
+        cluster.getNodes(kind).forEach(node -> node.getProcess().pause());
+        long startPosition = cluster.getMonitor(0).getSavedPosition();
+
+        // Many times the socket buffers, and within the links' idle timeout.
+        while (cluster.getMonitor(0).getSavedPosition() - startPosition < 600_000) {
+            for (int count = 0; count < 200; count++) {
+                sendOrder(counterparty, count % 2 == 0 ? Side.BUY : Side.SELL);
+            }
+            assertOrdersAreAccepted(2);
+        }
+    }
+
     @Test
     void shouldMakeASubscriberCurrentWithinASecondOfReadingAgain() {
         Subscriber subscriber = exchange.getSubscribers().get(0);

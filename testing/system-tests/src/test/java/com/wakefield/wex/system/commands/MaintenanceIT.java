@@ -6,11 +6,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.wakefield.wex.system.SystemTestBase;
 import com.wakefield.wex.system.WexProcess;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class MaintenanceIT extends SystemTestBase {
     private static final int CLUSTER_SIZE = 8;
+
+    private WexProcess subscriber;
 
     @BeforeEach
     void startCluster() {
@@ -77,11 +81,24 @@ class MaintenanceIT extends SystemTestBase {
     }
 
     private WexProcess startLoad() {
+        subscriber = startWex("book ACME --dir D --watch --interval-ms 100");
+        subscriber.waitWhileRunning(() -> subscriber.readOutput().contains(" sequence "));
         return startLoad("O", "--dir D --profile steady --rate 2000 --seconds 15 --subscribers 10");
     }
 
     private void assertCleanHistory(WexProcess load) {
         load.expectSuccess();
         assertThat(startWex("check O --dir D").expectSafeHistory()).contains("against 3 journals");
+        // The check leaves out the time of the catch-up, so this shows that there is one.
+        String acceptance = runWex("order enter --dir D --session 8 buy 1 ACME 0.01");
+        long sequence = parseSequences(acceptance, " symbol_sequence=(\\d+)")
+                .findFirst()
+                .orElseThrow();
+        subscriber.waitWhileRunning(() -> parseSequences(subscriber.readOutput(), " sequence (\\d+) ")
+                .anyMatch(shownSequence -> shownSequence >= sequence));
+    }
+
+    private static LongStream parseSequences(String output, String regex) {
+        return Pattern.compile(regex).matcher(output).results().mapToLong(match -> Long.parseLong(match.group(1)));
     }
 }

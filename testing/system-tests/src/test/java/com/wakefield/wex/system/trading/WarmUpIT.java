@@ -70,6 +70,9 @@ class WarmUpIT extends SystemTestBase {
 
             assertThat(findLoadedClasses(startLines)).contains("org.HdrHistogram.ConcurrentHistogram");
             assertThat(findLoadedClasses(surgeLines)).isEmpty();
+            assertThat(workingDirectory.resolve("D/logs/" + node.get("name").asText() + ".log"))
+                    .content()
+                    .containsPattern("warmed up with [1-9]\\d* reports");
         }
     }
 
