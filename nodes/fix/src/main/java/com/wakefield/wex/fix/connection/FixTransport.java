@@ -22,6 +22,7 @@ public final class FixTransport implements ByteConnection.Handler {
     private final ArrivalEstimator arrivalEstimator;
     private @Nullable ProxyLink proxyLink;
     private ReadScheduler.@Nullable Reader reader;
+    private int unconsumedLength;
     private boolean hasReceivedInput;
     private boolean readEnabled = true;
 
@@ -137,11 +138,11 @@ public final class FixTransport implements ByteConnection.Handler {
 
     @Override
     public void onInput(ByteBuffer input) {
+        int length = input.limit() - unconsumedLength;
         // The socket counts as empty from before the read, because the thread may have been paused since.
-        arrivalEstimator.onRead(input.limit(), connection.wasReadFull());
+        arrivalEstimator.onRead(length, connection.wasReadFull());
         arrivalEstimator.onReadEnd(socket);
         loop.refreshTime();
-        int length = input.limit();
         if (!hasReceivedInput && input.hasRemaining()) {
             hasReceivedInput = true;
             if (ProxyLink.isFrameStart(input.get(0))) {
@@ -153,6 +154,7 @@ public final class FixTransport implements ByteConnection.Handler {
         } else {
             proxyLink.decodeInput(input);
         }
+        unconsumedLength = input.remaining();
         if (reader != null) {
             reader.finishRead(length, connection.wasReadFull(), getSocketArrivalNs());
         }

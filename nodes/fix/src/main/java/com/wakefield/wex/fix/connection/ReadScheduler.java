@@ -1,5 +1,6 @@
 package com.wakefield.wex.fix.connection;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -28,12 +29,18 @@ public final class ReadScheduler {
     /** From the arrival of expired input until it is due. */
     private static final long POSTPONEMENT_NS = MILLISECONDS.toNanos(10);
 
+    /** Input that is older has missed the target for cancels, because its session sends more than its share. */
+    private static final long MIN_FLOOD_AGE_NS = MILLISECONDS.toNanos(50);
+
+    private static final long FLOOD_LIMIT_DURATION_NS = SECONDS.toNanos(1);
+
     private final EventLoop loop;
     private final LongPredicate isExpired;
     private final ReadQuota quota;
     private final Queue<Reader> currentReaders = new ArrayDeque<>();
     private final Queue<Reader> expiredReaders = new PriorityQueue<>(Comparator.comparingLong(reader -> reader.dueNs));
     private long remainingSliceNs = SLICE_NS;
+    private long floodLimitEndNs = Long.MIN_VALUE;
 
     private enum State {
         IDLE,
@@ -54,12 +61,26 @@ public final class ReadScheduler {
         while (!currentReaders.isEmpty() && isExpired.test(currentReaders.element().arrivalNs)) {
             currentReaders.remove().postpone();
         }
+        long floodChargeNs = 0;
         while (remainingSliceNs > 0 && !(currentReaders.isEmpty() && expiredReaders.isEmpty())) {
-            boolean isExpiredFirst = currentReaders.isEmpty()
-                    || (!expiredReaders.isEmpty()
-                            && expiredReaders.element().dueNs < currentReaders.element().arrivalNs);
-            (isExpiredFirst ? expiredReaders : currentReaders).remove().select();
+            Reader expired = expiredReaders.peek();
+            if (expired != null && isNext(expired, floodChargeNs)) {
+                floodChargeNs += expired.isFlood ? expired.chargeNs : 0;
+                expiredReaders.remove().select();
+            } else if (currentReaders.isEmpty()) {
+                return;
+            } else {
+                currentReaders.remove().select();
+            }
         }
+    }
+
+    /** While another connection is active, all floods together get the share of one. */
+    private boolean isNext(Reader expired, long floodChargeNs) {
+        if (expired.isFlood && loop.getNowNs() < floodLimitEndNs && floodChargeNs + expired.chargeNs > MAX_CHARGE_NS) {
+            return false;
+        }
+        return currentReaders.isEmpty() || expired.dueNs < currentReaders.element().arrivalNs;
     }
 
     Reader createReader() {
@@ -70,6 +91,7 @@ public final class ReadScheduler {
     final class Reader {
         private State state = State.IDLE;
         private boolean wasExpired;
+        private boolean isFlood;
         private long arrivalNs;
         private long dueNs;
         private long startNs;
@@ -82,6 +104,9 @@ public final class ReadScheduler {
          * {@link EventLoop#refreshTime}.
          */
         int startRead(boolean hasBacklog) {
+            if (state == State.IDLE && !hasBacklog) {
+                floodLimitEndNs = loop.getNowNs() + FLOOD_LIMIT_DURATION_NS;
+            }
             if (state == State.IDLE && remainingSliceNs <= 0) {
                 state = State.QUEUED;
                 arrivalNs = loop.getEarliestArrivalNs();
@@ -121,6 +146,7 @@ public final class ReadScheduler {
         private void postpone() {
             state = State.QUEUED;
             wasExpired = true;
+            isFlood = loop.getNowNs() - arrivalNs > MIN_FLOOD_AGE_NS;
             // The lower bound keeps several floods, whose input grows ever older, from starving the other connections.
             dueNs = Math.max(loop.getNowNs() - POSTPONEMENT_NS, arrivalNs + POSTPONEMENT_NS);
             expiredReaders.add(this);

@@ -78,6 +78,20 @@ class FixTransportTest {
         assertThat(arrivalEstimator.getArrivalNs()).isLessThanOrEqualTo(pauseStartNs);
     }
 
+    @Test
+    void shouldNotCountUnconsumedInputAsReadAgain() throws IOException {
+        try (Socket member = connectMember()) {
+            handler.maxConsumedLength = 10;
+            member.getOutputStream().write(new byte[FixTransport.INPUT_CAPACITY + 1_000]);
+            waitUntil(() -> handler.readCount >= 3);
+            long queueStartNs = arrivalEstimator.getQueueStartNs();
+
+            waitUntil(() -> handler.readCount >= 10);
+
+            assertThat(arrivalEstimator.getQueueStartNs()).isEqualTo(queueStartNs);
+        }
+    }
+
     /** Also gets past a socket's first two reads, which the network defers to an iteration that does not wait. */
     private Socket connectMember() throws IOException {
         Endpoint endpoint = loop.getNetwork()
@@ -134,14 +148,15 @@ class FixTransportTest {
     private final class RecordingHandler implements ByteConnection.Handler {
         int readCount;
         int byteCount;
-        boolean closed;
+ int maxConsumedLength = Integer.MAX_VALUE;
+ boolean closed;
         long closeNs;
 
         @Override
         public void onInput(ByteBuffer input) {
             readCount++;
             byteCount += input.remaining();
-            input.position(input.limit());
+            input.position(Math.min(input.limit(), maxConsumedLength));
         }
 
         @Override

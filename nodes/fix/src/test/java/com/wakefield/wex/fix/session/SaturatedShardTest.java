@@ -97,6 +97,28 @@ class SaturatedShardTest {
         assertThat(receivedCounts).hasSizeGreaterThanOrEqualTo(SESSION_COUNT / 10);
     }
 
+    @Test
+    void shouldAcceptTheOrdersOfAQuietMemberBesideSeveralFloods() {
+        List<TestInitiator> flooders = members.subList(1, 5);
+        TestInitiator member = members.get(0);
+        exchange.getProcess(exchange.getFixPrimary()).setReadCostNsPerByte(200);
+        flooders.forEach(flooder -> {
+            flooder.getConnection().setReadEnabled(false);
+            IntStream.range(0, 8_000).forEach(index -> flooder.sendOrder("11=" + index));
+        });
+        exchange.runForMs(100);
+
+        for (int index = 0; index < 40; index++) {
+            member.sendOrder("11=" + index);
+            exchange.runForMs(10);
+        }
+
+        assertThat(member.readMessagesFor(50))
+                .extracting(answer -> answer.get(FIX44Tags.ExecType))
+                .hasSize(40)
+                .containsOnly("0");
+    }
+
     /** Sends {@code ordersPerSecond} and a few cancels, and returns the orders per second that are accepted. */
     private int measureAcceptedRate(int ordersPerSecond) {
         List<TestInitiator> cancelSenders = new ArrayList<>();
