@@ -53,8 +53,7 @@ These runs had one shard, 100 Zipf sessions and surges of 4 or 5 s, unchecked. O
 | The links to order gateways are written first. An order waited there behind reports, uncounted by the queue limit | Disk, 35,000/s: p50, at the same CPU time | 9.8 ms | 6.1 ms | Kept |
 | A wait at the sender counts toward the deadline only, as at an order gateway | Not measured alone | | | Kept |
 
-A backlog that only took turns with other input starved the largest session: simulated cancels took 74 ms at twice the capacity. It is now due as if it were up to 20 ms old, which gave 19 ms. **The cost:** two or more
-simultaneous floods can fill the slice, and then other sessions' orders get busy. That was not measured. The simulator charges nothing after a save, so it shows no gain from the slice itself.
+A backlog that only took turns with other input starved the largest session: simulated cancels took 74 ms at twice the capacity. It is now due as if it were up to 20 ms old, which gave 19 ms. **The cost:** [several floods](#several-floods) could fill the slice. The simulator charges nothing after a save, so it shows no gain from the slice itself.
 
 | Took effect per s; cancels' p99 in ms | 35,000/s | 70,000/s | 100,000 or 105,000/s |
 |---|---|---|---|
@@ -65,6 +64,19 @@ simultaneous floods can fill the slice, and then other sessions' orders get busy
 
 Runs with * had a slice of 400 µs and no limit of 3 ms. With 15,000/s and a flood of 250,000/s, the others' busy replies were 0.2 and 0.7% before and 0.2 and 0.4% after* in memory. On the disk, the final code had 3 and 11%,
 and 2 to 3% at 20,000/s without a flood. So these runs do not show the aim of 0.1%.
+
+## Several floods
+
+Four sessions sent 1.2 million orders as fast as TCP allowed, and another 100 per second ([bug 962](bugs/962-fix-floods-make-others-busy.md)). The runs had no syncs, and 11 CPUs of a machine with a load average of 45 to 175.
+
+| Floods get the share of one | The quiet session's busy orders | Duration of the floods, in its orders |
+|---|---|---|
+| Never (before) | 87%, 95%* | 562, 1,094* |
+| While current input is queued | 19%, 29% | 489, 493 |
+| **For a second after any current input** | 1%, 25%, 34%* | 654, 1,077, 1,503* |
+
+In the runs with *, 5 to 10% were busy without a flood. With the second row, current input finds the slice taken and waits one more iteration, which two floods have made long. The third keeps iterations as short as with one flood, but the runs
+vary too much to rank the two.
 
 ## What stands in the way
 

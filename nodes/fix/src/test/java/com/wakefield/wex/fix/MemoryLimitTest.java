@@ -159,6 +159,25 @@ class MemoryLimitTest {
     }
 
     @Test
+    void shouldNotDelayTheCancelsOfAThrottledSessionForItsLists() {
+        TestInitiator member = logOnAndExceedShare();
+        for (int count = 0; count < 5_000; count++) {
+            member.sendOrder("11=refused|115=FIRM" + count % 2);
+            exchange.runForMs(count % 100 == 0 ? 5 : 0);
+        }
+        member.readMessagesFor(20_000);
+        member.send("35=x|320=list|559=4");
+        member.readMessagesFor(50);
+
+        for (int count = 0; count < 20; count++) {
+            member.send("35=F|11=cancel-" + count + "|41=" + count + "-without-a-counter");
+            assertThat(member.readMessagesFor(5))
+                    .as("answers to cancel %d", count)
+                    .hasSize(1);
+        }
+    }
+
+    @Test
     void shouldRunAMemberWideMassCancelOnceOrRefuseIt() {
         TestInitiator member = logOnAndExceedShare();
         for (int count = 0; count < 1_000; count++) {

@@ -1,8 +1,8 @@
 package com.wakefield.wex.fix.connection;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.transport.EventLoop;
 import java.util.ArrayDeque;

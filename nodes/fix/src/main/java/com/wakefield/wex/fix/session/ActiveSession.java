@@ -33,7 +33,8 @@ final class ActiveSession {
     private final LookupRunner lookups;
     private final RouteNumbers routeNumbers;
     private final GracePeriod gracePeriod;
-    private final GrowthThrottle throttle;
+    private final GrowthThrottle readThrottle;
+    private final GrowthThrottle listThrottle;
     private final Account account;
     private final ArrayDeque<LongConsumer> logonReplyActions = new ArrayDeque<>();
     private @Nullable Account configuredAccount;
@@ -59,7 +60,8 @@ final class ActiveSession {
         this.routeNumbers =
                 new RouteNumbers(server.getInputs(), account.session(), state == null ? List.of() : state.listRoutes());
         this.gracePeriod = new GracePeriod(server.getLoop(), server.getInputs(), account.session());
-        this.throttle = new GrowthThrottle(server.getLoop(), server.getLimits(), account.session());
+        this.readThrottle = new GrowthThrottle(server.getLoop(), server.getLimits(), account.session());
+        this.listThrottle = new GrowthThrottle(server.getLoop(), server.getLimits(), account.session());
         this.nextInboundSeqNum = state == null ? 1 : state.getNextInboundSeqNum();
         this.cancelOnDisconnectMs = state == null ? CancelOnDisconnect.OFF : state.getCancelOnDisconnectMs();
         link.logIn();
@@ -86,8 +88,12 @@ final class ActiveSession {
         return routeNumbers;
     }
 
-    GrowthThrottle getThrottle() {
-        return throttle;
+    GrowthThrottle getReadThrottle() {
+        return readThrottle;
+    }
+
+    GrowthThrottle getListThrottle() {
+        return listThrottle;
     }
 
     LookupRunner getLookups() {
@@ -141,6 +147,12 @@ final class ActiveSession {
     void checkLogon(Logon logon) {
         if (!logon.resetsSeqNum() && logon.msgSeqNum() < nextInboundSeqNum) {
             throw Headers.createSeqNumException(logon.msgSeqNum(), nextInboundSeqNum);
+        }
+        // This engine has sent messages on an earlier day with the same date, and would skip the News that voids it.
+        if (nextInboundSeqNum == 1
+                && logon.msgSeqNum() > 1
+                && server.getDirectory().isDayRenumbered()) {
+            throw Headers.createSeqNumException(logon.msgSeqNum(), SessionState.RESET_REQUIRED);
         }
         SessionState state = server.getReplica().getStateMachine().findSession(account.session());
         long nextSeqNum = state == null ? 1 : state.getMessageStore().getNextSeqNum();

@@ -55,6 +55,10 @@ public final class FixDirectory {
         return config.tradingDay();
     }
 
+    boolean isDayRenumbered() {
+        return config.getFirstRecoveryNumber() > 0;
+    }
+
     int getPartitionCount() {
         return config.getPartitionCount();
     }

@@ -18,7 +18,8 @@ import org.agrona.DirectBuffer;
  * no number of such requests takes more than a small share of the shard. A list continues only while its member reads.
  */
 final class ListStepScheduler {
-    private static final int MAX_MESSAGES_PER_STEP = 256;
+    /** A step stores up to 256 consecutive messages, which take no more memory than this many single ones. */
+    private static final int STEP_CHARGE = 10;
 
     private static final long STEP_INTERVAL_NS = MILLISECONDS.toNanos(5);
 
@@ -58,10 +59,10 @@ final class ListStepScheduler {
                 // The next Logon adds it again.
                 waitingSessions.remove(session);
             } else if (protocol.getSender().isCaughtUp()
-                    && !active.getThrottle().isPaused()) {
+                    && !active.getListThrottle().isPaused()) {
                 waitingSessions.remove(session);
                 active.checkMemoryShare();
-                active.getThrottle().chargeMessages(MAX_MESSAGES_PER_STEP);
+                active.getListThrottle().chargeMessages(STEP_CHARGE);
                 journalStep(session);
                 return;
             }

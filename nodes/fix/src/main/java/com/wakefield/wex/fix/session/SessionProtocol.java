@@ -130,7 +130,10 @@ final class SessionProtocol {
         }
         restartTimeouts();
         session.checkMemoryShare();
-        session.getThrottle().chargeMessages(1);
+        // A cancel counts only if it is refused. The others are bounded by the session's open orders.
+        if (fields.getMsgType() != FIX44MsgTypes.OrderCancelRequest) {
+            session.getReadThrottle().chargeMessages(1);
+        }
         long expectedSeqNum = session.getNextInboundSeqNum();
         receiveMessage(fields, transport.getArrivalNs());
         if (!queue.isEmpty()) {
@@ -190,6 +193,7 @@ final class SessionProtocol {
             sequenceMessage(fields, msgSeqNum);
         } catch (InvalidFieldException e) {
             server.getCounters().sessionRejectCount++;
+            session.getReadThrottle().chargeMessages(1);
             server.getRequestParser().parseAlias(fields, account.session()).ifPresent(server.getInputs()::appendInput);
             session.send(SessionMessages.createReject(msgSeqNum, fields, e));
             if (Headers.endsSession(e)) {
@@ -384,7 +388,7 @@ final class SessionProtocol {
      */
     private void updateReading() {
         boolean isPaused = server.getInputs().isJournalFull(loop.getNowNs())
-                || session.getThrottle().isPaused()
+                || session.getReadThrottle().isPaused()
                 || (transport.hasBacklog() && session.countUnsavedMessages() >= MAX_UNSAVED_BACKLOG_COUNT);
         if (isPaused) {
             restartTimeouts();

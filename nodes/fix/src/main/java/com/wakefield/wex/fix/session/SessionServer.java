@@ -250,6 +250,14 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     }
 
     @Override
+    public void onCancelRefused(SessionState session) {
+        ActiveSession active = sessions.get(session.getSession());
+        if (active != null) {
+            active.getReadThrottle().chargeMessages(1);
+        }
+    }
+
+    @Override
     public void onBusyReply() {
         counters.busyCount++;
     }

@@ -88,6 +88,9 @@ public final class FixState implements StateMachine {
         /** A FixReportInput for session {@code receiver} is about to be applied. */
         default void onReportInput(int receiver) {}
 
+        /** A cancel of {@code session} has been refused. */
+        default void onCancelRefused(SessionState session) {}
+
         /** A request has been answered with busy. */
         default void onBusyReply() {}
 

@@ -174,6 +174,8 @@ final class RequestProcessor {
         }
         if (reason == FixReason.BUSY.getCode()) {
             state.getListener().onBusyReply();
+        } else if (input.request().action() == Action.CANCEL) {
+            state.getListener().onCancelRefused(session);
         }
         outbox.replyTo(session, input);
         return message.reason(reason).execSequence(++session.ownExecIdCount);

@@ -148,8 +148,8 @@ class FixTransportTest {
     private final class RecordingHandler implements ByteConnection.Handler {
         int readCount;
         int byteCount;
- int maxConsumedLength = Integer.MAX_VALUE;
- boolean closed;
+        int maxConsumedLength = Integer.MAX_VALUE;
+        boolean closed;
         long closeNs;
 
         @Override
