@@ -1,6 +1,6 @@
 # Bug 21: One flooding session gives other members BUSY
 
-Status: fixed.
+Status: open.
 
 **Found by.** A limit that was documented after a failing run; an independent tester reproduced it.
 
@@ -38,3 +38,10 @@ So do `FloodTest.shouldAcceptTheOrdersOfAnotherSessionOnASlowCpu`, in which one 
 
 **Cost.** Those 3,000 cancels take 143 instead of 53 ms, and 16 instead of 6 ms at the usual speed. More system calls for a large sender. On four cores, the gateway read a flood of 2.3, 2.7 and 2.6 million orders/s, against 2.2, 3.1 and 3.0 before.
 The other members' share of `BUSY` did not improve there: 6, 4 and 4% against 4, 4 and 2%, where runs without a flood had 1 to 7%.
+
+**Reopened.** With no transit allowance, a flood of cancels again makes most of another member's orders at that gateway busy. The cause is not established.
+The window limits a flood to an eighth only while another session has an input in flight. Applying that always did not help: 82 and 93% were busy, against 0 to 4% without a flood and 4 to 6% in a flood of orders.
+It was not kept. The other runs had 11 to 94% without a flood, and show nothing.
+
+In the simulator, a flood whose answers are read promptly refuses at most 1 of 200 orders. If the flooder reads irregularly, 14 are refused, with or without that change. Its reports are then replayed over the link that
+also carries the others' answers, which may be the cause on real processes too. `CancelFloodTest.shouldRefuseNoOtherMembersOrdersWhileAFlooderReadsIrregularly` is expected to fail.

@@ -22,5 +22,5 @@ The client library is not affected, because it closes a connection before it log
 
 **Cost.** None.
 
-**Reopened.** For a login without the field, the reported case returned. Such a login again gets `UNAVAILABLE` from a gateway that may have been cut off for 250 ms. Before that it can still get `BUSY`,
+**Reopened.** For a login without the field, the reported case returned. Such a login again gets `UNAVAILABLE` from a gateway that has suspected a cut for 80 ms. With 250 ms the reported case still failed, because an idle gateway notices the cut up to 220 ms late. Before that it can still get `BUSY`,
 as `EarlierClientTest.shouldNotAnswerBusyForAnOrderThatALaterLoginHasEnteredAtTheStartOfACut` shows, which is expected to fail. Logins with the field are not affected.

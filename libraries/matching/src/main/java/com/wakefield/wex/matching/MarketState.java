@@ -29,11 +29,16 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import org.agrona.BitUtil;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -91,6 +96,10 @@ public final class MarketState implements AutoCloseable {
     public HaltReason marketHaltReason = HaltReason.NONE;
 
     private final BitSet sessionIds = new BitSet();
+
+    /** The sessions that have rules, by member and then by ID. */
+    private final Long2ObjectHashMap<SortedMap<Integer, Session>> sessionsByMember = new Long2ObjectHashMap<>();
+
     private @Nullable Session[] sessions = new Session[0];
 
     /** It only falls, so a session that has a sparse list never extends its dense ones. */
@@ -165,13 +174,29 @@ public final class MarketState implements AutoCloseable {
     public void updateRestrictions(Session session) {
         SessionRules sessionRules = session.rules;
         if (sessionRules != null) {
-            session.memberId = sessionRules.memberId();
+            setMember(session, sessionRules.memberId());
             session.selfTradeFlags = sessionRules.selfTradePrevention().value();
             notionalLimitSessions.set(session.id, sessionRules.maxOrderNotional() != 0);
             session.isRestricted = sessionRules.maxOrderQuantity() != 0
                     || sessionRules.maxOrderNotional() != 0
                     || blockedMemberIds.contains(sessionRules.memberId());
         }
+    }
+
+    private void setMember(Session session, long memberId) {
+        SortedMap<Integer, Session> previousSessions = sessionsByMember.get(session.memberId);
+        if (previousSessions != null) {
+            previousSessions.remove(session.id);
+        }
+        session.memberId = memberId;
+        sessionsByMember.computeIfAbsent(memberId, unused -> new TreeMap<>()).put(session.id, session);
+    }
+
+    /** Returns a view of the sessions that the rules assign to {@code memberId}, in order. */
+    Collection<Session> getMemberSessions(long memberId) {
+        return sessionsByMember
+                .getOrDefault(memberId, Collections.emptySortedMap())
+                .values();
     }
 
     @Nullable

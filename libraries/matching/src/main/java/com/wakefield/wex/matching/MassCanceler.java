@@ -88,8 +88,8 @@ public final class MassCanceler {
 
     /** Cancels the orders of the other sessions of the member of {@code requester}, in {@code book} or in all. */
     void cancelOtherSessions(Session requester, @Nullable OrderBook book) {
-        List<Session> sessions = state.getSessions().stream()
-                .filter(session -> session != requester && session.memberId == requester.memberId)
+        List<Session> sessions = state.getMemberSessions(requester.memberId).stream()
+                .filter(session -> session != requester)
                 .toList();
         cancelOpenOrders(sessions, book, Reason.MEMBER_CANCEL);
         // As for a session's own, this bounds the queues however often a member asks.

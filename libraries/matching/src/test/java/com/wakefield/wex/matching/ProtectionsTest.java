@@ -1,5 +1,6 @@
 package com.wakefield.wex.matching;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.protocol.OrderFlags;
@@ -11,6 +12,7 @@ import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
 import com.wakefield.wex.protocol.control.ControlInputs;
 import com.wakefield.wex.protocol.control.SessionRules;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -151,6 +153,24 @@ class ProtectionsTest extends EngineFixture {
         assertThat(sendInput(ControlInputs.encodeDisconnect(BUYER, 1))).isEmpty();
         assertThat(sendInput(ControlInputs.encodeDisconnect(BUYER, 2)))
                 .startsWith("CANCELED #1 100@9.00 leaves=0 DISCONNECTED");
+    }
+
+    /** A search of all sessions for each request would take 3 billion steps. */
+    @Test
+    void shouldCancelForAllSessionsOfAMemberWithoutVisitingOtherMembers() {
+        for (int session = AFFILIATE + 1; session <= 60_000; session++) {
+            sendInput(ControlInputs.encodeSessionRules(
+                    session, new SessionRules(MEMBER_ID + session, 0, 0, SelfTradePrevention.NONE)));
+        }
+        long startNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+
+        for (int orderId = 1; orderId <= 50_000; orderId++) {
+            cancelAllSessions(orderId, 0);
+        }
+
+        assertThat(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNs)
+                .as("CPU time in ns")
+                .isLessThan(SECONDS.toNanos(8));
     }
 
     private List<String> cancelAllSessions(long orderId, int firstLoginNumber) {

@@ -207,11 +207,11 @@ public final class SessionRoute {
         pendingInputs.clear();
     }
 
-    /** Returns whether the client may have had a copy of its order accepted through another gateway. */
+    /** Returns whether the client may have had a copy accepted through another gateway. An election takes less. */
     private boolean mayBeSuperseded() {
         PrimaryLocator locator = partition.getLocator();
         return locator.getReachability().mayBeCutOff()
-                && locator.getOutageDurationNs() >= Timeouts.DEFAULTS.maxRetryDelayNs();
+                && locator.getOutageDurationNs() >= Timeouts.DEFAULTS.gatewayTimeoutNs();
     }
 
     private boolean isHeldTooLong(OrderInputDecoder input, long arrivalNs) {

@@ -11,8 +11,10 @@ import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.replication.segment.LogSizes;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.Frames;
 import com.wakefield.wex.testsupport.RawConnection;
+import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -72,5 +74,41 @@ class CancelFloodTest {
         assertThat(answers).hasSize(100).allMatch(answer -> answer.reportType() == ReportType.ACCEPTED);
         assertThat(answers.stream().mapToInt(ReportDecoder::queuedUs).average().orElseThrow())
                 .isLessThan(1_500);
+    }
+
+    /** The flooder's reports are dropped while it does not read, and their replay shares the partition's link. */
+    @Test
+    @ExpectedFailure(bug = 21, message = "the other member's refusals")
+    void shouldRefuseNoOtherMembersOrdersWhileAFlooderReadsIrregularly() {
+        try (TestExchange strict = new TestExchange(
+                2,
+                TestExchange.createSettings(0),
+                GatewayNode.MAX_TOTAL_BUFFERED_BYTES,
+                new LogSizes(16 << 20, 8 << 20))) {
+            strict.getSimulation().getNetwork().setSocketBufferBytes(1 << 20);
+            strict.getReplicas(0).forEach(replica -> limitSpeed(strict.getProcess(replica), 12));
+            limitSpeed(strict.getProcess(strict.getGateway(0)), 5);
+            PlainMember victim = new PlainMember(strict, 2);
+            RawConnection flooder = new PlainMember(strict, 1).getConnection();
+            strict.runForMs(3_000);
+
+            flooder.send(Frames.repeat(Frames.encodeRequest(Action.CANCEL, 1, 1, ACME), 700_000));
+            for (int count = 0; count < 400; count++) {
+                victim.sendOrder(ACME);
+                flooder.setReadEnabled(count % 40 > 25);
+                strict.runForMs(2);
+            }
+
+            assertThat(victim.getReports().stream()
+                            .filter(answer -> answer.reportType() != ReportType.ACCEPTED)
+                            .count())
+                    .as("the other member's refusals")
+                    .isZero();
+        }
+    }
+
+    private static void limitSpeed(SimulatedProcess process, int readCostNsPerByte) {
+        process.enableWriteDelay();
+        process.setReadCostNsPerByte(readCostNsPerByte);
     }
 }

@@ -62,7 +62,7 @@ class EarlierClientTest {
 
     @Test
     void shouldNotAnswerBusyForAnOrderThatALaterLoginHasEntered() {
-        assertOlderConnectionIsNotToldBusy(400);
+        assertOlderConnectionIsNotToldBusy(320);
     }
 
     @Test
