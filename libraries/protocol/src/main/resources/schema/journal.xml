@@ -106,6 +106,8 @@
   <sbe:message name="ShortSaleRestrictionInput" id="146" sinceVersion="4"
     description="Continues the previous day's restriction. No effect unless the symbol is listed and short sales are tested.">
     <field name="symbol" id="1" type="int64"/>
+    <field name="lifted" id="2" type="BooleanType" sinceVersion="5"
+      description="Ends any restriction instead, because another security has taken over the symbol."/>
   </sbe:message>
 
   <sbe:message name="HaltInput" id="39" description="Halts or resumes. No effect if the symbol is not listed.">

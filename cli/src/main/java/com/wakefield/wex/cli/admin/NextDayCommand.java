@@ -193,7 +193,8 @@ final class NextDayCommand extends TopologyCommand {
                     draft.path().resolve(SymbolsFile.NAME), plan.rebalanceListings(getPartitionCount(config), pins));
             StartOfDayFile.write(
                     draft.path().resolve(StartOfDayFile.NAME),
-                    plan.listStartOfDayCommands(findFirstRecoveryNumber(client, draft.path())));
+                    plan.listStartOfDayCommands(
+                            findFirstRecoveryNumber(client, draft.path()), lastTradedDay == config.tradingDay()));
             if (!config.renamedSymbols().isEmpty()) {
                 RenamedSymbolsFile.write(draft.path(), List.of());
             }

@@ -8,7 +8,6 @@ import com.wakefield.wex.config.market.Listing;
 import com.wakefield.wex.config.market.Listings;
 import com.wakefield.wex.config.market.MarketCommand;
 import com.wakefield.wex.config.market.MarketCommand.Action;
-import com.wakefield.wex.config.market.RenamedSymbolsFile.Rename;
 import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
 import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
 import com.wakefield.wex.partition.ReferenceData;
@@ -73,7 +72,7 @@ record NextDayPlan(ClusterConfig config, Collection<PartitionStatus> statuses) {
     }
 
     /** The day starts closed. Symbols' halts and kill switches last until an operator ends them. */
-    List<MarketCommand> listStartOfDayCommands(int firstRecoveryNumber) {
+    List<MarketCommand> listStartOfDayCommands(int firstRecoveryNumber, boolean hasDayHadOrders) {
         Set<MarketCommand> commands = new LinkedHashSet<>(List.of(MarketCommand.forMarket(Action.CLOSE)));
         if (firstRecoveryNumber > 0) {
             commands.add(new MarketCommand(Action.RENUMBER, Integer.toString(firstRecoveryNumber)));
@@ -83,23 +82,14 @@ record NextDayPlan(ClusterConfig config, Collection<PartitionStatus> statuses) {
                     .filter(book -> book.halted() && !book.delisted())
                     .forEach(book ->
                             commands.add(MarketCommand.forHalt(Symbols.decode(book.symbol()), book.haltReason())));
-            status.symbols().stream()
-                    .filter(SymbolStatus::restrictsNextDaysShortSales)
-                    .map(book -> applyRenames(config.renamedSymbols(), Symbols.decode(book.symbol())))
-                    .forEach(symbol -> commands.add(new MarketCommand(Action.RESTRICT_SHORT_SALES, symbol)));
             status.listBlockedMembers(config).forEach(member -> commands.add(new MarketCommand(Action.BLOCK, member)));
         }
+        ShortSaleInheritance shortSales = new ShortSaleInheritance(config.renamedSymbols(), statuses);
+        config.listSymbols().stream()
+                .filter(symbol -> shortSales.isRestrictedOnNextDay(symbol, hasDayHadOrders))
+                .forEach(symbol -> commands.add(new MarketCommand(Action.RESTRICT_SHORT_SALES, symbol)));
         ReferenceData.findFirstHalts(config, statuses)
                 .forEach((symbol, reason) -> commands.add(MarketCommand.forHalt(symbol, reason)));
         return List.copyOf(commands);
-    }
-
-    /** Returns the name that {@code symbol} has after {@code renames}, which are in their order. */
-    static String applyRenames(List<Rename> renames, String symbol) {
-        String name = symbol;
-        for (Rename rename : renames) {
-            name = rename.oldSymbol().equals(name) ? rename.newSymbol() : name;
-        }
-        return name;
     }
 }

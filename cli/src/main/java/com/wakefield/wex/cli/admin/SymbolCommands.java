@@ -66,13 +66,18 @@ final class SymbolCommands {
         @Override
         protected void runCommand(AdminClient client) {
             MatcherStatuses matchers = MatcherStatuses.readAll(client);
-            changeConfig(client, matchers.addChecks(draft -> {
-                ClusterConfig config = draft.loadConfig();
-                editListings(draft, unused -> addListing(config, matchers));
-                if (halted) {
-                    addNewIssue(draft, config);
-                }
-            }));
+            List<MarketCommand> commands =
+                    createInheritance(client.getConfig(), matchers).listListingCommands(symbol, halted);
+            changeConfig(
+                    client,
+                    matchers.addChecks(draft -> {
+                        ClusterConfig config = draft.loadConfig();
+                        editListings(draft, unused -> addListing(config, matchers));
+                        if (halted) {
+                            addNewIssue(draft, config);
+                        }
+                    }),
+                    commands.toArray(MarketCommand[]::new));
         }
 
         /** The halt is published with the listing, so that no order can come between them. */
@@ -203,12 +208,12 @@ final class SymbolCommands {
             MatcherStatuses matchers = MatcherStatuses.readAll(client);
             matchers.requireClosedMarket("renaming a symbol");
             SymbolStatus status = requireJournaled(matchers, symbol);
-            MarketCommand[] inheritedCommands = status.restrictsShortSales()
-                    ? new MarketCommand[] {
-                        new MarketCommand(Action.RESTRICT_SHORT_SALES, SymbolsFile.parseSymbol(newSymbol))
-                    }
-                    : new MarketCommand[0];
-            changeConfig(client, matchers.addChecks(draft -> renameSymbol(draft, matchers, status)), inheritedCommands);
+            List<MarketCommand> commands =
+                    createInheritance(client.getConfig(), matchers).listRenameCommands(symbol, newSymbol);
+            changeConfig(
+                    client,
+                    matchers.addChecks(draft -> renameSymbol(draft, matchers, status)),
+                    commands.toArray(MarketCommand[]::new));
         }
 
         private void renameSymbol(ClusterDirectory draft, MatcherStatuses matchers, SymbolStatus status) {
@@ -216,7 +221,9 @@ final class SymbolCommands {
             List<Rename> renames = new ArrayList<>(config.renamedSymbols());
             if (findListing(config, newSymbol).isEmpty()) {
                 editListings(draft, unused -> renameListing(config, matchers, status));
-                renames.add(new Rename(symbol, newSymbol, status.halted()));
+                String triggeredSymbol = createInheritance(config, matchers).findTriggeredSymbol(symbol, newSymbol);
+                renames.removeIf(rename -> List.of(symbol, newSymbol).contains(rename.newSymbol()));
+                renames.add(new Rename(symbol, newSymbol, status.halted(), triggeredSymbol));
                 RenamedSymbolsFile.write(draft.path(), renames);
             } else if (findListing(config, symbol).isPresent()
                     || renames.stream()
@@ -262,6 +269,11 @@ final class SymbolCommands {
                             + (status.luldTier() == 0 ? "" : " --luld-tier " + status.luldTier())
                             + (status.halted() ? ", and wex admin halt " + symbol : ""));
         }
+    }
+
+    private static ShortSaleInheritance createInheritance(ClusterConfig config, MatcherStatuses matchers) {
+        return new ShortSaleInheritance(
+                config.renamedSymbols(), matchers.getStatuses().values());
     }
 
     /** A symbol that was delisted today passes, so that a command can be repeated. */

@@ -88,11 +88,13 @@ record ControlInputText(int session, long symbol, String text) {
                         price.symbol(),
                         " reference_price=" + Prices.format(price.referencePrice()));
             }
-            case ShortSaleRestrictionInputDecoder.TEMPLATE_ID ->
-                describeSymbolInput(
-                        "restrict-short-sales",
-                        input.decode(new ShortSaleRestrictionInputDecoder()).symbol(),
+            case ShortSaleRestrictionInputDecoder.TEMPLATE_ID -> {
+                ShortSaleRestrictionInputDecoder restriction = input.decode(new ShortSaleRestrictionInputDecoder());
+                yield describeSymbolInput(
+                        Booleans.decode(restriction.lifted()) ? "lift-short-sale-restriction" : "restrict-short-sales",
+                        restriction.symbol(),
                         "");
+            }
             case DelistInputDecoder.TEMPLATE_ID -> {
                 DelistInputDecoder delisting = input.decode(new DelistInputDecoder());
                 yield describeSymbolInput(

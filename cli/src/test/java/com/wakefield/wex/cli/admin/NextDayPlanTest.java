@@ -3,13 +3,10 @@ package com.wakefield.wex.cli.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.market.Listing;
-import com.wakefield.wex.config.market.RenamedSymbolsFile.Rename;
 import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.auction.HaltReason;
-import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -34,13 +31,5 @@ class NextDayPlanTest {
 
         assertThat(NextDayPlan.getClosingPrice(new Listing("ACME", 10_0000, 1, 0), status))
                 .isEqualTo(expectedPrice);
-    }
-
-    @Test
-    void shouldFollowASymbolThroughTheDaysRenames() {
-        List<Rename> renames = List.of(new Rename("A", "B", false), new Rename("B", "C", false));
-
-        assertThat(NextDayPlan.applyRenames(renames, "A")).isEqualTo("C");
-        assertThat(NextDayPlan.applyRenames(renames, "D")).isEqualTo("D");
     }
 }

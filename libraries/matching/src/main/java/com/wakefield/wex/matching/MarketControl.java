@@ -43,7 +43,6 @@ import com.wakefield.wex.protocol.control.PartitionRules;
 import com.wakefield.wex.protocol.control.SessionRules;
 import com.wakefield.wex.protocol.trade.TradeBreak;
 import java.util.List;
-import java.util.Optional;
 
 /** Applies the inputs that are not order messages: logins, reference data and operators' commands. */
 final class MarketControl {
@@ -110,9 +109,7 @@ final class MarketControl {
             case VolatilityRulesInputDecoder.TEMPLATE_ID ->
                 onVolatilityRules(VolatilityRules.decode(input.decode(new VolatilityRulesInputDecoder())));
             case ShortSaleRestrictionInputDecoder.TEMPLATE_ID ->
-                Optional.ofNullable(state.findBook(input.decode(new ShortSaleRestrictionInputDecoder())
-                                .symbol()))
-                        .ifPresent(shortSales::continueFromPreviousDay);
+                shortSales.applyRestriction(input.decode(new ShortSaleRestrictionInputDecoder()));
             case AuctionRulesInputDecoder.TEMPLATE_ID ->
                 onAuctionRules(AuctionRules.decode(input.decode(new AuctionRulesInputDecoder())));
             case KillSwitchInputDecoder.TEMPLATE_ID -> onKillSwitch(input.decode(new KillSwitchInputDecoder()));

@@ -176,6 +176,7 @@ final class RandomJournal {
                         chooseSymbol(), middlePrice, chooseValue(0, 0, 500), HaltReason.NONE, drawTier());
             case 5, 6 -> ControlInputs.encodeMarketHours(true);
             case 7 -> ControlInputs.encodeShortSaleRestriction(random.nextInt(10 * symbolCount));
+            case 8 -> ControlInputs.encodeShortSaleLift(random.nextInt(10 * symbolCount));
             default -> AuctionInputs.encodeTimer(timerNs);
         };
     }

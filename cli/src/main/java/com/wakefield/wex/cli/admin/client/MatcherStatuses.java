@@ -238,7 +238,7 @@ public final class MatcherStatuses {
                 Primaries.requireAll(statuses);
                 List<RenamedSymbolsFile.Rename> renames = new ArrayList<>(newConfig.renamedSymbols());
                 List<String> symbols = newConfig.listSymbols();
-                if (renames.removeIf(rename -> !symbols.contains(rename.newSymbol()))) {
+                if (renames.removeIf(rename -> !symbols.contains(rename.newSymbol()) && !rename.isTriggered())) {
                     RenamedSymbolsFile.write(draft.path(), renames);
                 }
             }

@@ -28,6 +28,8 @@ public record MarketCommand(Action action, String target, int price, HaltReason 
         SET_REFERENCE_PRICE,
         /** Continues the previous day's short sale restriction of a symbol. */
         RESTRICT_SHORT_SALES,
+        /** Ends the restriction that a relisted symbol has from its previous security. */
+        LIFT_SHORT_SALE_RESTRICTION,
         /** Only at the start of a day: moves all numbers to the range of the recovery number {@code target}. */
         RENUMBER
     }
@@ -65,6 +67,7 @@ public record MarketCommand(Action action, String target, int price, HaltReason 
             case BLOCK, UNBLOCK ->
                 ControlInputs.encodeKillSwitch(MemberRules.createDefault(target).getMemberId(), action == Action.BLOCK);
             case RESTRICT_SHORT_SALES -> ControlInputs.encodeShortSaleRestriction(Symbols.encode(target));
+            case LIFT_SHORT_SALE_RESTRICTION -> ControlInputs.encodeShortSaleLift(Symbols.encode(target));
             case RENUMBER -> ControlInputs.encodeRecovery(Integer.parseInt(target));
             case SET_REFERENCE_PRICE -> {
                 if (price < 1) {

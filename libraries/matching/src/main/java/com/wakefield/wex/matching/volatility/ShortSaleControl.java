@@ -5,7 +5,9 @@ import com.wakefield.wex.matching.MarketState;
 import com.wakefield.wex.matching.OrderBook;
 import com.wakefield.wex.matching.ReportWriter;
 import com.wakefield.wex.matching.book.Book;
+import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.auction.VolatilityRules;
+import com.wakefield.wex.protocol.codec.ShortSaleRestrictionInputDecoder;
 import java.util.Map;
 
 /** Starts and ends each {@link ShortSaleRestriction}. A change is an event, unless a trade or a break causes it. */
@@ -41,9 +43,7 @@ public final class ShortSaleControl {
         boolean ends = restriction.isInEffect() && !isTested;
         restriction.isFinal = restriction.isTriggeredToday() && isTested;
         restriction.isFromPreviousDay &= isTested;
-        restriction.triggerCount = 0;
-        restriction.earlierTriggerPrices.clear();
-        restriction.previousTradeNumber = book.getHighestTradeNumber();
+        restriction.forgetTriggers(book.getHighestTradeNumber());
         book.shortSaleTriggerPrice = computeTriggerPrice(book, state.bandedBooks.rules);
         if (ends) {
             Book.recordEvent(book.getAddress(), reports.getTimestampNs());
@@ -51,9 +51,19 @@ public final class ShortSaleControl {
         }
     }
 
-    public void continueFromPreviousDay(OrderBook book) {
+    public void applyRestriction(ShortSaleRestrictionInputDecoder input) {
+        OrderBook book = state.findBook(input.symbol());
+        if (book == null) {
+            return;
+        }
         boolean wasInEffect = book.shortSales.isInEffect();
-        book.shortSales.isFromPreviousDay = state.bandedBooks.rules.testsShortSales();
+        if (Booleans.decode(input.lifted())) {
+            book.shortSales.forgetTriggers(book.getHighestTradeNumber());
+            book.shortSales.isFinal = false;
+            book.shortSales.isFromPreviousDay = false;
+        } else {
+            book.shortSales.isFromPreviousDay = state.bandedBooks.rules.testsShortSales();
+        }
         if (book.shortSales.isInEffect() != wasInEffect) {
             Book.recordEvent(book.getAddress(), reports.getTimestampNs());
             publishChange(book);

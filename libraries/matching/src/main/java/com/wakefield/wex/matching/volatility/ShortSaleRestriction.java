@@ -37,6 +37,13 @@ public final class ShortSaleRestriction {
         return isFinal || triggerCount > 0;
     }
 
+    /** Stops counting the trades up to {@code lastTradeNumber}. */
+    void forgetTriggers(long lastTradeNumber) {
+        triggerCount = 0;
+        earlierTriggerPrices.clear();
+        previousTradeNumber = lastTradeNumber;
+    }
+
     public void write(DataOutput output) throws IOException {
         output.writeBoolean(isFromPreviousDay);
         output.writeBoolean(isFinal);

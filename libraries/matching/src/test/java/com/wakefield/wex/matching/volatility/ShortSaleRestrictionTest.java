@@ -64,6 +64,21 @@ class ShortSaleRestrictionTest extends EngineFixture {
     }
 
     @Test
+    void shouldLiftTheRestrictionOfBothDaysForAnotherSecurity() {
+        enableTest();
+        sendInput(ControlInputs.encodeShortSaleRestriction(ACME));
+        enterBuy(1, 2, "8.50");
+        enterSell(1, 1, "8.50");
+
+        sendInput(ControlInputs.encodeShortSaleLift(ACME));
+
+        assertThat(engine.findBook(ACME).shortSales.isInEffect()).isFalse();
+        enterSell(2, 1, "8.50");
+        sendInput(encodeBreak(1_007));
+        assertThat(engine.findBook(ACME).shortSales.isTriggeredToday()).isTrue();
+    }
+
+    @Test
     void shouldContinueARestrictionForOneDayOnly() {
         enableTest();
         enterBuy(1, 100, "10.00");

@@ -9,6 +9,7 @@ import com.wakefield.wex.protocol.attribute.Attribute;
 import com.wakefield.wex.protocol.auction.AuctionInputs;
 import com.wakefield.wex.protocol.auction.HaltReason;
 import com.wakefield.wex.protocol.codec.AuditInputEncoder;
+import com.wakefield.wex.protocol.codec.BooleanType;
 import com.wakefield.wex.protocol.codec.DelistInputEncoder;
 import com.wakefield.wex.protocol.codec.DisconnectInputEncoder;
 import com.wakefield.wex.protocol.codec.KillSwitchInputEncoder;
@@ -47,6 +48,12 @@ public final class ControlInputs {
 
     public static DirectBuffer encodeShortSaleRestriction(long symbol) {
         return encodeInput(new ShortSaleRestrictionInputEncoder(), input -> input.symbol(symbol));
+    }
+
+    public static DirectBuffer encodeShortSaleLift(long symbol) {
+        return encodeInput(
+                new ShortSaleRestrictionInputEncoder(),
+                input -> input.symbol(symbol).lifted(BooleanType.TRUE));
     }
 
     public static DirectBuffer encodeReferencePrice(long symbol, int referencePrice) {

@@ -116,7 +116,11 @@ final class ReferenceMarket {
         addHandler(
                 new ShortSaleRestrictionInputDecoder(),
                 restriction -> Optional.ofNullable(booksBySymbol.get(restriction.symbol()))
-                        .ifPresent(book -> book.shortSales.continueFromPreviousDay()));
+                        .map(book -> book.shortSales)
+                        .ifPresent(
+                                Booleans.decode(restriction.lifted())
+                                        ? ReferenceShortSales::liftRestriction
+                                        : ReferenceShortSales::continueFromPreviousDay));
         addHandler(new AuctionStepInputDecoder(), unused -> {
             auctions.runStep();
             cancelOrdersThroughBands();

@@ -30,7 +30,13 @@ final class ReferenceShortSales {
 
     void setEnabled(boolean enabled) {
         isEnabled = enabled;
-        if (!enabled && isRestricted()) {
+        if (!enabled) {
+            liftRestriction();
+        }
+    }
+
+    void liftRestriction() {
+        if (isRestricted()) {
             staysRestricted = false;
             triggeringMatchIds.clear();
             book.recordEvent();

@@ -1,5 +1,6 @@
 package com.wakefield.wex.system.days;
 
+import java.time.LocalDate;
 import com.wakefield.wex.config.cluster.ClusterDay;
 import com.wakefield.wex.config.text.TextFiles;
 import com.wakefield.wex.system.SystemTestBase;
@@ -33,5 +34,22 @@ class RenamedSymbolIT extends SystemTestBase {
 
         startWex("order enter --dir D --session 2 --short-sale short sell 100 LASTCO 8.80")
                 .expectFailure("short-sale-price");
+    }
+
+    @Test
+    void shouldKeepTheShortSaleRestrictionThroughTwoRenamesAndACorrectedDate() {
+        LocalDate date = ClusterDay.parseDate(loadClusterConfig().tradingDay());
+        runWex("admin rename-symbol OLDCO TYPO --dir D");
+        runWex("admin rename-symbol TYPO NEWCO --dir D");
+        runWex("admin list-symbol OLDCO 10 --dir D");
+        runWex("admin next-day " + date.plusDays(2) + " --dir D");
+        runWex("admin next-day " + date.plusDays(1) + " --dir D");
+        runWex("admin open --dir D");
+        runWex("order enter --dir D buy 100 NEWCO 8.80");
+        runWex("order enter --dir D buy 100 OLDCO 10");
+
+        startWex("order enter --dir D --session 2 --short-sale short sell 100 NEWCO 8.80")
+                .expectFailure("short-sale-price");
+        runWex("order enter --dir D --session 2 --short-sale short sell 100 OLDCO 10");
     }
 }
