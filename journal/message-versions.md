@@ -37,4 +37,4 @@ An `OrderInput` grows by 13 bytes that only cancels and expired orders use, beca
 | 1 | Covered orders trade until a step removes them, and every `ContinueInput` goes to the oldest mass cancel. The notional value ignores the book. There is no total and no sweep limit |
 | 2 | A session without rules trades as a member of its own; the change to version 3 cancels any orders of blocked members. A recovery skips sessions without rules, and later symbols and sessions count from 0. The debts do not refuse a fill-or-kill order for the levels that it reads, and the partition's has no bound. A replace is checked against the book with its total quantity. Each mass cancel runs a step at once, and an order outside a step counts for one that names its symbol, then for the one that covers the highest IDs. Only the marks of a session's first and last 63 logins are kept |
 | 3 | A cancel or replace finds its target only by the first ID |
-| 4 | Each copy of a member-wide mass cancel cancels the other sessions' orders. An auction is sequenced after its covered orders are gone, and waiting cancels do not advance it. Only day limit orders extend it, without an event, and it screens no order. Its time runs during a halt, and the market's resumption only postpones it. A waiting sell is valued at its limit price. Hidden and reserve shares count for a closing imbalance, and hidden ones for the reasons `PRICE_BAND` and `PRICE_COLLAR`. A reference price or an auction collar is no event. The bands' mean omits auctions, and a break can move them to an odd lot's price. A new reference price keeps breaks from lifting Rule 201. Renewed slices are part of a sweep's free depth |
+| 4 | Each copy of a member-wide mass cancel cancels the other sessions' orders. An auction is sequenced after its covered orders are gone, and waiting cancels do not advance it. Only day limit orders extend it, without an event, and it screens no order. Its time runs during a halt, a resumption without a delay keeps it, and the market's only postpones it. A waiting sell is valued at its limit price. Hidden and reserve shares count for a closing imbalance, and hidden ones for the reasons `PRICE_BAND` and `PRICE_COLLAR`. A reference price or an auction collar is no event. The bands' mean omits auctions, and a break can move them to an odd lot's price. A new reference price keeps breaks from lifting Rule 201. Renewed slices are part of a sweep's free depth |

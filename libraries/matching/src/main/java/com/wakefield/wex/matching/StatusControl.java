@@ -54,6 +54,9 @@ public final class StatusControl {
         if (input.symbol() == Symbols.ALL) {
             haltMarket(isHalted, reason, delayMs);
         } else if (book != null) {
+            if (book.isHalted && !isHalted && state.rules.hasSuspendableTimers()) {
+                book.pendingAuction.resetSymbolTimer();
+            }
             if (book.isHalted && !book.isDelisted && delayMs > 0) {
                 auctions.scheduleReopening(book, book.ownHaltReason, delayMs);
             }
@@ -97,6 +100,9 @@ public final class StatusControl {
     private void haltMarket(boolean isHalted, HaltReason reason, int delayMs) {
         MarketStatus previousStatus = state.getMarketStatus();
         for (OrderBook book : state.books) {
+            if (state.isMarketHalted && !isHalted) {
+                book.pendingAuction.resetMarketTimer();
+            }
             if (state.isMarketHalted && !book.isHalted && !book.isDelisted && delayMs > 0) {
                 auctions.scheduleMarketReopening(book, state.marketHaltReason, delayMs, state.rules);
             }

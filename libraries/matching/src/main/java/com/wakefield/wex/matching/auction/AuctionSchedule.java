@@ -82,7 +82,6 @@ public final class AuctionSchedule {
     public void scheduleMarketReopening(OrderBook book, HaltReason reason, int delayMs, PartitionRules partitionRules) {
         PendingAuction pending = prepareReopening(book, reason);
         if (partitionRules.hasSuspendableTimers()) {
-            pending.marketTimer.reset();
             pending.marketTimer.delayMs = delayMs;
         } else {
             pending.timer.delayMs = Math.max(pending.timer.delayMs, delayMs);

@@ -34,6 +34,14 @@ public final class PendingAuction {
         marketTimer.reset();
     }
 
+    public void resetSymbolTimer() {
+        timer.reset();
+    }
+
+    public void resetMarketTimer() {
+        marketTimer.reset();
+    }
+
     boolean hasElapsed(long timeNs) {
         return timer.hasElapsed(timeNs) && marketTimer.hasElapsed(timeNs);
     }

@@ -123,6 +123,32 @@ class AuctionRulesTest extends AuctionFixture {
     }
 
     @Test
+    void shouldEndTheTimeOfTheMarketsPreviousResumptionAlsoWithoutANewOneAndInAHaltedSymbol() {
+        sendInput(AuctionInputs.encodeHalt(Symbols.ALL, HaltReason.OPERATIONAL));
+        sendInput(AuctionInputs.encodeResumption(Symbols.ALL, 3_000_000));
+        runStepAt(0);
+        sendInput(AuctionInputs.encodeHalt(BOLT, HaltReason.NEWS_PENDING));
+        sendInput(AuctionInputs.encodeHalt(Symbols.ALL, HaltReason.OPERATIONAL));
+        sendInput(AuctionInputs.encodeResumption(Symbols.ALL, 0));
+        sendInput(AuctionInputs.encodeResumption(BOLT, 0));
+
+        runStepAt(1);
+
+        assertThat(engine.getBooks()).allMatch(book -> book.getStatus() == MarketStatus.OPEN);
+    }
+
+    @Test
+    void shouldEndTheTimeOfASymbolsPreviousResumptionAlsoWithoutANewOne() {
+        for (int delayMs : List.of(3_000_000, 0)) {
+            sendInput(AuctionInputs.encodeHalt(ACME, HaltReason.NEWS_PENDING));
+            sendInput(AuctionInputs.encodeResumption(ACME, delayMs));
+            runStepAt(0);
+        }
+
+        assertThat(engine.findBook(ACME).getStatus()).isEqualTo(MarketStatus.OPEN);
+    }
+
+    @Test
     void shouldNotCountTheTimeOfAHaltAsCollection() {
         sendInput(AuctionInputs.encodeHalt(Symbols.ALL, HaltReason.OPERATIONAL));
         sendInput(AuctionInputs.encodeHalt(ACME, HaltReason.NEWS_PENDING));

@@ -124,7 +124,8 @@ public record PartitionRules(int version, int maxOpenOrdersPerSession, int maxOp
     }
 
     /**
-     * Before version 5, the market's resumption only postpones an auction, and an auction's time runs during a halt.
+     * Before version 5, a resumption without a delay keeps an auction's time, the market's only postpones an auction,
+     * and an auction's time runs during a halt.
      */
     public boolean hasSuspendableTimers() {
         return version >= 5;

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.auction.AuctionRules;
 import com.wakefield.wex.protocol.auction.AuctionType;
 import com.wakefield.wex.protocol.auction.HaltReason;
@@ -94,6 +95,17 @@ final class ReferenceAuctionSchedule {
         pending.marketWait = new Wait();
         Wait wait = endsOwnHalt || !isVersion5() ? pending.symbolWait : pending.marketWait;
         wait.delayMs = Math.max(delayMs, wait.delayMs);
+    }
+
+    /** Call this when the halt of {@code symbol}, which may be {@link Symbols#ALL}, ends. */
+    void clearWaits(long symbol) {
+        pendingAuctions.forEach((book, pending) -> {
+            if (symbol == Symbols.ALL) {
+                pending.marketWait = new Wait();
+            } else if (symbol == book.getSymbol() && isVersion5()) {
+                pending.symbolWait = new Wait();
+            }
+        });
     }
 
     /** Counts an event for a change of the terms of the next auction of {@code book}, if the feeds show that. */

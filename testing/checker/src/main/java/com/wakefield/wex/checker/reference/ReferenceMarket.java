@@ -276,6 +276,9 @@ final class ReferenceMarket {
         long symbol = command.symbol();
         if (!Booleans.decode(command.halted())) {
             HaltReason endedReason = haltReasons.remove(symbol);
+            if (endedReason != null) {
+                auctions.clearWaits(symbol);
+            }
             if (endedReason != null && command.auctionDelayMs() > 0) {
                 books.stream()
                         .filter(book -> symbol == Symbols.ALL || symbol == book.getSymbol())
