@@ -12,4 +12,4 @@ Status: fixed.
 
 **Test.** `MemoryTest.shouldReuseTheMemoryOfOneSessionsReplacesForTheNextSession`.
 
-**Cost.** 28 planned bytes per order and matcher, and one comparison for each order that closes.
+**Cost.** 28 planned bytes per order and matcher: with [bug 865](865-session-memory-grows-with-symbols.md), the default limit of open orders needs 5.6 GB instead of 4.1. One comparison for each order that closes.
