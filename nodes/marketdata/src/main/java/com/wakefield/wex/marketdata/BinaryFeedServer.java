@@ -364,7 +364,14 @@ final class BinaryFeedServer implements Acceptor {
             }
         }
 
-        private void sendDirectoryPage(long afterSymbol) {
+        private void queueDirectoryPage(SubscriberSession target, long afterSymbol) {
+    target.getRequests().addTask(0, () -> {
+        sendDirectoryPage(afterSymbol);
+        return DirectoryAccess.PAGE_STEP_COUNT;
+    });
+}
+
+private void sendDirectoryPage(long afterSymbol) {
             directory = directory == null ? new DirectoryAccess(conflator) : directory;
             DirectBuffer page = directory.tryReadPage(afterSymbol, loop.getNowNs());
             if (page == null) {
@@ -469,8 +476,7 @@ final class BinaryFeedServer implements Acceptor {
                 case StartDatagramsDecoder.TEMPLATE_ID ->
                     startDatagrams(frame.decode(new StartDatagramsDecoder()).token());
                 case DirectoryRequestDecoder.TEMPLATE_ID ->
-                    sendDirectoryPage(
-                            frame.decode(new DirectoryRequestDecoder()).afterSymbol());
+                    queueDirectoryPage(target, frame.decode(new DirectoryRequestDecoder()).afterSymbol());
                 case StopDatagramsDecoder.TEMPLATE_ID -> closeDatagrams();
                 default -> throw frame.createUnexpectedTypeException();
             }

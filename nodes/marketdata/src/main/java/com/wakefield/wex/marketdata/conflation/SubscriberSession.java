@@ -56,7 +56,7 @@ public final class SubscriberSession {
     private int nextRow;
     private int roundRemainingCount;
     private long lastRoundNs;
-    private long lastMinSequenceNs;
+    
     private boolean imageScanDue;
     private boolean ranRoundEarly;
 
@@ -219,7 +219,7 @@ public final class SubscriberSession {
     }
 
     public void close() {
-        requests.cancelRequests();
+        requests.close();
         while (subscriptions.getRowCount() > 0) {
             removeLastSubscription();
         }
@@ -240,10 +240,7 @@ public final class SubscriberSession {
     /** Sends an image of the topic once its sequence is at least {@code minSequence}, and then its updates. */
     void setSubscription(int topicIndex, long minSequence) {
         int row = subscriptions.findRow(topicIndex);
-        subscriptions.requireImage(row == NO_ROW ? subscriptions.addRow(topicIndex) : row, minSequence);
-        if (minSequence > 0) {
-            lastMinSequenceNs = loop.getNowNs();
-        }
+        subscriptions.requireImage(row == NO_ROW ? subscriptions.addRow(topicIndex) : row, minSequence, loop.getNowNs());
         scheduleImageScan();
         if (row == NO_ROW) {
             partitions = null;
@@ -396,11 +393,11 @@ public final class SubscriberSession {
 
     private boolean tryRejectMinSequence(int row) {
         int topicIndex = subscriptions.getTopicIndex(row);
-        if (!topics.isConfirmedAfterRequest(topicIndex, sourceConfirmedNs, lastMinSequenceNs)) {
+        if (!topics.isConfirmedAfterRequest(topicIndex, sourceConfirmedNs, subscriptions.getRequestNs(row))) {
             sequenceTimer.schedule(SEQUENCE_CHECK_INTERVAL_NS);
             return false;
         }
-        subscriptions.requireImage(row, 0);
+        subscriptions.requireImage(row, 0, loop.getNowNs());
         sink.sendRejection(topics.getSymbol(topicIndex), SubscribeRejectReason.UNKNOWN_SEQUENCE);
         return true;
     }

@@ -1,5 +1,7 @@
 package com.wakefield.wex.marketdata.conflation;
 
+import java.util.function.IntSupplier;
+
 import static java.util.Objects.requireNonNull;
 
 import com.wakefield.wex.marketdata.quota.Quota;
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What one subscriber has requested. The {@link RequestScheduler} applies the requests to its session in order, one
- * subscription per step.
+ * subscription per step. Tasks, such as parsing a message, share these turns.
  */
 public final class SubscriptionRequests {
     /** The most symbols per session that are subscribed to before they are listed. */
@@ -31,7 +33,11 @@ public final class SubscriptionRequests {
     /** Null while the session is not scheduled, which also frees the capacity that a burst has left. */
     private @Nullable Queue<Request> requests;
 
-    private @Nullable Long2LongHashMap minSequencesByUnlistedSymbol;
+    /** Null while there is none. */
+private @Nullable Queue<Task> tasks;
+
+private long taskBytes;
+private @Nullable Long2LongHashMap minSequencesByUnlistedSymbol;
     private boolean subscribedToAll;
 
     // The progress of a subscription to all symbols, whose quota is acquired at its start.
@@ -40,6 +46,8 @@ public final class SubscriptionRequests {
     private int unusedLeaseCount;
 
     private record Request(boolean subscribes, long symbol, long minSequence) {}
+
+private record Task(int byteCount, IntSupplier action) {}
 
     SubscriptionRequests(
             Conflator conflator, SubscriberSession session, UpdateSink sink, FeedQuotas.Reservation reservation) {
@@ -68,26 +76,39 @@ public final class SubscriptionRequests {
         addRequest(new Request(false, symbol, 0));
     }
 
-    /** Returns the memory of the requests that have not been applied yet. */
+    /** Runs {@code action} in this subscriber's turn, after its earlier tasks. It holds {@code byteCount} bytes until then, and returns its cost in steps. */
+public void addTask(int byteCount, IntSupplier action) {
+    scheduleSession();
+    tasks = tasks == null ? new ArrayDeque<>(2) : tasks;
+    tasks.add(new Task(BYTES_PER_REQUEST + byteCount, action));
+    taskBytes += BYTES_PER_REQUEST + byteCount;
+}
+
+/** Returns the memory of the requests and tasks that have not been applied yet. */
     public long getQueuedBytes() {
-        return requests == null ? 0 : (long) requests.size() * BYTES_PER_REQUEST;
+        return requests == null ? 0 : (long) requests.size() * BYTES_PER_REQUEST + taskBytes;
     }
 
     boolean isScheduled() {
         return requests != null;
     }
 
-    /** Runs from 1 to {@code maxStepCount} steps, and returns their number. */
+    /** Runs from 1 to {@code maxStepCount} steps, or more if a task costs more, and returns their number. */
     int runSteps(int maxStepCount) {
         Queue<Request> queue = requireNonNull(requests);
         int stepCount = 0;
-        for (; stepCount < maxStepCount && !queue.isEmpty(); stepCount++) {
+        while (stepCount < maxStepCount && tasks != null) {
+    Task task = tasks.remove();
+    tasks = tasks.isEmpty() ? null : tasks;
+    taskBytes -= task.byteCount();
+    stepCount += task.action().getAsInt();
+}
+for (; stepCount < maxStepCount && !queue.isEmpty(); stepCount++) {
             if (runStep(queue.element())) {
                 queue.remove();
             }
         }
-        if (queue.isEmpty()) {
-            requests = null;
+        if (queue.isEmpty() && tasks == null) { requests = null;
         }
         return Math.max(1, stepCount);
     }
@@ -99,8 +120,14 @@ public final class SubscriptionRequests {
         }
     }
 
-    /** Discards the queued requests, and the subscriptions that wait for a listing. */
-    void cancelRequests() {
+    void close() {
+    tasks = null;
+    taskBytes = 0;
+    cancelRequests();
+}
+
+/** Discards the queued requests, and the subscriptions that wait for a listing. */
+private void cancelRequests() {
         if (requests != null) {
             requests.clear();
         }
@@ -114,11 +141,14 @@ public final class SubscriptionRequests {
     }
 
     private void addRequest(Request request) {
-        if (requests == null) {
+    scheduleSession().add(request);
+}
+
+private Queue<Request> scheduleSession() { if (requests == null) {
             requests = new ArrayDeque<>();
             conflator.getRequestScheduler().addSession(username, this);
         }
-        requests.add(request);
+        return requests;
     }
 
     /** Returns whether {@code request} is complete. */

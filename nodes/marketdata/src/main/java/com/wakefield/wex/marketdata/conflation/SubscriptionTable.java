@@ -13,6 +13,7 @@ final class SubscriptionTable {
     private int[] topicIndexes = new int[INITIAL_CAPACITY];
     private long[] sentVersions = new long[INITIAL_CAPACITY];
     private long[] minSequences = new long[INITIAL_CAPACITY];
+private long[] requestTimesNs = new long[INITIAL_CAPACITY];
 
     /** The unacknowledged datagram that has the row's last book, or 0. */
     private long[] datagramSequences = new long[INITIAL_CAPACITY];
@@ -83,7 +84,15 @@ final class SubscriptionTable {
         return minSequences[row];
     }
 
-    void requireImage(int row, long minSequence) {
+    /** Returns since when the row has waited for its minimum sequence. Repeating the request does not change it. */
+long getRequestNs(int row) {
+    return requestTimesNs[row];
+}
+
+void requireImage(int row, long minSequence, long nowNs) {
+if (sentVersions[row] != BookTopics.NO_VERSION || minSequences[row] != minSequence) {
+    requestTimesNs[row] = nowNs;
+}
         sentVersions[row] = BookTopics.NO_VERSION;
         minSequences[row] = minSequence;
     }
@@ -94,7 +103,8 @@ final class SubscriptionTable {
             setCapacity(2 * rowCount);
         }
         topicIndexes[rowCount] = topicIndex;
-        datagramSequences[rowCount] = 0;
+        minSequences[rowCount] = 0;
+datagramSequences[rowCount] = 0;
         rowsByTopic.put(topicIndex, rowCount);
         return rowCount++;
     }
@@ -107,6 +117,7 @@ final class SubscriptionTable {
         topicIndexes[row] = topicIndexes[rowCount];
         sentVersions[row] = sentVersions[rowCount];
         minSequences[row] = minSequences[rowCount];
+requestTimesNs[row] = requestTimesNs[rowCount];
         datagramSequences[row] = datagramSequences[rowCount];
         // The quota counts rows, so memory must follow them.
         if (rowCount >= INITIAL_CAPACITY && rowCount < topicIndexes.length / 4) {
@@ -119,6 +130,7 @@ final class SubscriptionTable {
         topicIndexes = Arrays.copyOf(topicIndexes, capacity);
         sentVersions = Arrays.copyOf(sentVersions, capacity);
         minSequences = Arrays.copyOf(minSequences, capacity);
+requestTimesNs = Arrays.copyOf(requestTimesNs, capacity);
         datagramSequences = Arrays.copyOf(datagramSequences, capacity);
     }
 }

@@ -51,38 +51,33 @@ final class FeedJson {
         });
     }
 
-    /** {@code page} has at least one DirectoryEntry frame. */
-    static byte[] encodeDirectory(DirectBuffer page) {
-        return encodeMessage("directory", json -> {
-            Frame frame = new Frame();
-            DirectoryEntryDecoder entry = new DirectoryEntryDecoder();
-            json.writeArrayFieldStart("symbols");
-            for (int offset = 0; offset < page.capacity(); offset += frame.getLength()) {
-                if (frame.wrap(page, offset).decode(entry).symbol() != 0) {
-                    json.writeStartObject();
+    static byte[] encodeDirectoryEntry(DirectoryEntryDecoder entry) {
+  return encodeObject(json -> {
                     json.writeStringField("symbol", Symbols.decode(entry.symbol()));
                     json.writeStringField("reference_price", Prices.format(entry.referencePrice()));
                     json.writeStringField("tick_size", Prices.format(entry.tickSize()));
                     json.writeNumberField("collar_basis_points", entry.collarBasisPoints());
                     json.writeNumberField("luld_tier", entry.luldTier());
                     json.writeNumberField("partition", entry.partition());
-                    json.writeEndObject();
-                }
-            }
-            json.writeEndArray();
-            json.writeNumberField("remaining_count", entry.remainingCount());
-        });
-    }
+  });
+}
 
-    private static byte[] encodeMessage(String type, FieldWriter fields) {
+private static byte[] encodeMessage(String type, FieldWriter fields) {
+  return encodeObject(json -> {
+            json.writeStringField("type", type);
+            fields.writeFields(json);
+  });
+}
+
+private static byte[] encodeObject(FieldWriter fields) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try (JsonGenerator json = FACTORY.createGenerator(bytes)) {
             json.writeStartObject();
-            json.writeStringField("type", type);
+            
             fields.writeFields(json);
             json.writeEndObject();
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot encode a " + type + " message", e);
+            throw new UncheckedIOException("cannot encode a JSON object", e);
         }
         return bytes.toByteArray();
     }

@@ -111,7 +111,12 @@ final class WebSocketConnection implements ByteConnection.Handler {
         remainingInputBytes = Long.MAX_VALUE;
     }
 
-    void sendText(byte[] text) {
+    /** Calls {@link Listener#onInputBuffered}, unless the connection has closed. */
+void reportBufferedInput() {
+if (!isClosed && !isTlsTaskRunning) { listener.onInputBuffered(codec.getBufferedBytes() + (fragments == null ? 0 : 2 * fragments.size())); }
+}
+
+void sendText(byte[] text) {
         moveAppendedFramesToCodec();
         sendMessage(new TextWebSocketFrame(Unpooled.copiedBuffer(text)));
     }
@@ -244,9 +249,7 @@ final class WebSocketConnection implements ByteConnection.Handler {
                 ReferenceCountUtil.release(message);
             }
         }
-        if (!isClosed && !isTlsTaskRunning) {
-            listener.onInputBuffered(codec.getBufferedBytes() + (fragments == null ? 0 : 2 * fragments.size()));
-        }
+        reportBufferedInput();
     }
 
     private void dispatchMessage(Object message) {

@@ -55,12 +55,15 @@ public final class WebSocketFeedServer {
     /** A client may answer only one of the pings that it reads together. This delay bounds the rate of the repeats. */
     private static final long PING_REPEAT_DELAY_NS = MILLISECONDS.toNanos(50);
 
-    private final EventLoop loop;
+    private static final int PARSED_CHARACTERS_PER_STEP = 8;
+
+private final EventLoop loop;
     private final Conflator conflator;
     private final int tradingDay;
     private final BooleanSupplier hasFresherSibling;
     private final UpdateJsonEncoder updateEncoder = new UpdateJsonEncoder();
-    private final EncodingCache encodings;
+    private final DirectoryJsonEncoder directoryEncoder = new DirectoryJsonEncoder();
+private final EncodingCache encodings;
     private final @Nullable TlsServer tls;
     private final UnauthenticatedConnections<WebSocketConnection> unauthenticated =
             new UnauthenticatedConnections<>(WebSocketConnection::disconnectForRetry);
@@ -172,28 +175,13 @@ public final class WebSocketFeedServer {
 
         @Override
         public void onText(String text) {
-            FeedRequest request = new FeedRequest(text);
-            String type = request.getText("type");
-            if (session == null && type.equals("login")) {
-                onLogin(request);
-            } else if (session != null && type.equals("subscribe")) {
-                onSubscribe(session.getRequests(), request);
-            } else if (session != null && type.equals("unsubscribe")) {
-                request.checkFieldNames("symbols");
-                request.getSymbols().forEach(session.getRequests()::unsubscribe);
-            } else if (session != null && type.equals("directory")) {
-                request.checkFieldNames("after");
-                sendDirectoryPage(request.getOptionalSymbol("after"));
-            } else if (session != null && type.equals("probe")) {
-                request.checkFieldNames("time_ms");
-                session.onProbe(request.getProbeTimeNs());
-                // The first books then have an age as they arrive.
-                hasProbed = hasProbed || session.trySendConfirmation();
-            } else {
-                connection.disconnect(
-                        "type must be " + (session == null ? "login" : "subscribe, unsubscribe, directory or probe"));
-            }
-        }
+    SubscriberSession target = session;
+    if (target == null) {
+        onLogin(new FeedRequest(text));
+    } else {
+        target.getRequests().addTask(text.length() * Character.BYTES, () -> runRequest(target, text));
+    }
+}
 
         @Override
         public void onPong(long position) {
@@ -266,7 +254,38 @@ public final class WebSocketFeedServer {
             connection.sendText(FeedJson.encodeRejection(symbol, reason));
         }
 
-        private void onSubscribe(SubscriptionRequests requests, FeedRequest request) {
+        /** Returns the request's cost in steps. */
+private int runRequest(SubscriberSession target, String text) {
+    int stepCount = 1 + text.length() / PARSED_CHARACTERS_PER_STEP;
+    try {
+        FeedRequest request = new FeedRequest(text);
+        switch (request.getText("type")) {
+            case "subscribe" -> onSubscribe(target.getRequests(), request);
+            case "unsubscribe" -> {
+                request.checkFieldNames("symbols");
+                request.getSymbols().forEach(target.getRequests()::unsubscribe);
+            }
+            case "directory" -> {
+                request.checkFieldNames("after");
+                sendDirectoryPage(request.getOptionalSymbol("after"));
+                stepCount += DirectoryAccess.PAGE_STEP_COUNT;
+            }
+            case "probe" -> {
+                request.checkFieldNames("time_ms");
+                target.onProbe(request.getProbeTimeNs());
+                // The first books then have an age as they arrive.
+                hasProbed = hasProbed || target.trySendConfirmation();
+            }
+            default -> connection.disconnect("type must be subscribe, unsubscribe, directory or probe");
+        }
+    } catch (IllegalArgumentException e) {
+        connection.disconnect(String.valueOf(e.getMessage()));
+    }
+    connection.reportBufferedInput();
+    return stepCount;
+}
+
+private void onSubscribe(SubscriptionRequests requests, FeedRequest request) {
             request.checkFieldNames("symbols", "min_sequences", "trading_day");
             Map<Long, Long> minSequences = request.getMinSequences(tradingDay);
             for (long symbol : request.getSymbols()) {
@@ -283,11 +302,12 @@ public final class WebSocketFeedServer {
             if (page == null) {
                 connection.disconnectForRetry(DirectoryAccess.LIMIT_TEXT);
             } else {
-                connection.sendText(FeedJson.encodeDirectory(page));
+                connection.sendText(directoryEncoder.encodePage(conflator.getSymbolDirectory(), page));
             }
         }
 
         private void onLogin(FeedRequest request) {
+if (!request.getText("type").equals("login")) { throw new IllegalArgumentException("type must be login"); }
             request.checkFieldNames("username", "password", "depth", "interval_ms");
             Conflation conflation = request.getConflation();
             if (loop.getCredentialLease().hasExpired()) {

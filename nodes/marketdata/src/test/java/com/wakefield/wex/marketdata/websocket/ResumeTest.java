@@ -1,5 +1,7 @@
 package com.wakefield.wex.marketdata.websocket;
 
+import com.wakefield.wex.protocol.Symbols;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.client.feed.FeedTransport;
@@ -41,8 +43,19 @@ class ResumeTest {
         assertThat(messages.get(1)).contains("'symbol_sequence':0,", "'stale':false");
     }
 
-    @Test
-    void shouldIgnoreTheSequencesOfAnotherDay() {
+    @ParameterizedTest
+@ValueSource(ints = {0, 1})
+void shouldRejectAForeignSequenceAlthoughFurtherSequencesAreRequested(int symbolIndex) {
+    String symbol = Symbols.decode(TestClusters.SYMBOLS.get(symbolIndex));
+    browser.sendRequest("{'type':'subscribe','symbols':['ACME'],'min_sequences':{'ACME':6}}");
+    assertThat(readAcmeMessages(2_000)).isEmpty();
+
+    browser.sendRequest("{'type':'subscribe','symbols':['%s'],'min_sequences':{'%s':6}}".formatted(symbol, symbol));
+
+    assertThat(readAcmeMessages(1_500)).hasSize(2).startsWith(REJECTION);
+}
+
+@Test void shouldIgnoreTheSequencesOfAnotherDay() {
         browser.sendRequest(
                 "{'type':'subscribe','symbols':['ACME'],'min_sequences':{'ACME':6},'trading_day':20270107}");
 
