@@ -55,6 +55,13 @@ public interface Network {
     DatagramSocket connectDatagramSocket(Endpoint endpoint);
 
     /**
+     * Also sends from the address of {@code localHost}, and a multicast through its interface, if the host has several.
+     */
+    default DatagramSocket connectDatagramSocket(Endpoint endpoint, String localHost) {
+        return connectDatagramSocket(endpoint);
+    }
+
+    /**
      * Reserves the descriptor of an outgoing socket that serves one client, and returns false if there is none. Such
      * sockets share the {@code DescriptorBudget} with the accepted ones.
      */

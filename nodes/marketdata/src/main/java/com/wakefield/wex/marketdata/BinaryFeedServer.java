@@ -365,13 +365,13 @@ final class BinaryFeedServer implements Acceptor {
         }
 
         private void queueDirectoryPage(SubscriberSession target, long afterSymbol) {
-    target.getRequests().addTask(0, () -> {
-        sendDirectoryPage(afterSymbol);
-        return DirectoryAccess.PAGE_STEP_COUNT;
-    });
-}
+            target.getRequests().addTask(0, () -> {
+                sendDirectoryPage(afterSymbol);
+                return DirectoryAccess.PAGE_STEP_COUNT;
+            });
+        }
 
-private void sendDirectoryPage(long afterSymbol) {
+        private void sendDirectoryPage(long afterSymbol) {
             directory = directory == null ? new DirectoryAccess(conflator) : directory;
             DirectBuffer page = directory.tryReadPage(afterSymbol, loop.getNowNs());
             if (page == null) {
@@ -476,7 +476,8 @@ private void sendDirectoryPage(long afterSymbol) {
                 case StartDatagramsDecoder.TEMPLATE_ID ->
                     startDatagrams(frame.decode(new StartDatagramsDecoder()).token());
                 case DirectoryRequestDecoder.TEMPLATE_ID ->
-                    queueDirectoryPage(target, frame.decode(new DirectoryRequestDecoder()).afterSymbol());
+                    queueDirectoryPage(
+                            target, frame.decode(new DirectoryRequestDecoder()).afterSymbol());
                 case StopDatagramsDecoder.TEMPLATE_ID -> closeDatagrams();
                 default -> throw frame.createUnexpectedTypeException();
             }

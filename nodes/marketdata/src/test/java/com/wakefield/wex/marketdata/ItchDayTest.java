@@ -12,9 +12,11 @@ import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.auction.AuctionInputs;
+import com.wakefield.wex.protocol.auction.HaltReason;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.control.ControlInputs;
 import com.wakefield.wex.protocol.control.ReservedCommandIds;
+import com.wakefield.wex.protocol.history.History;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.time.Instant;
 import java.time.LocalTime;
@@ -107,16 +109,7 @@ class ItchDayTest {
         feed.tradeFor(3_000);
         appendInputs(CLOSE, END_OF_DAY);
         feed.runFor(100);
-        feed.getProcess(PUBLISHER).crash();
-        SimulatedProcess process = feed.simulation.startProcess(PUBLISHER);
-        ClusterDay day = feed.cluster.day();
-        PublisherNode nextPublisher = new PublisherNode(
-                process.getLoop(),
-                process.getHost().getDisk("next-day"),
-                List.of(feed.getDisk(PUBLISHER)),
-                feed.cluster.withDay(new ClusterDay(day.clusterId(), day.dayCounter() + 1, day.tradingDay() + 1)),
-                feed.getConfig(PUBLISHER));
-        process.addExitHook(nextPublisher::close);
+        startNextDay();
 
         SoupReader late =
                 new SoupReader(feed, PUBLISHER, Service.ITCH, "Litch-1Password  270108P000%20d".formatted(101));
@@ -126,6 +119,99 @@ class ItchDayTest {
         assertThat(late.getMessages())
                 .isEqualTo(reader.getMessages().stream().skip(100).toList());
         assertThat(late.packets).last().isEqualTo("Z");
+    }
+
+    @Test
+    void shouldResumeAnEndedSessionByItsEarlierName() {
+        startDay(ProtocolVersion.CURRENT, OPEN);
+        int nextSequence = reader.getMessages().size() + 1;
+        appendInputs(
+                History.encodeInput(Long.parseLong("ZZABCDEF", 36), feed.partition.getEndPosition()),
+                CLOSE,
+                END_OF_DAY);
+        feed.runFor(100);
+        startNextDay();
+
+        String login = "Litch-1Password  270108P000%20d";
+        SoupReader late = new SoupReader(feed, PUBLISHER, Service.ITCH, login.formatted(nextSequence));
+        SoupReader diverged = new SoupReader(feed, PUBLISHER, Service.ITCH, login.formatted(nextSequence + 1));
+        feed.runFor(500);
+
+        assertThat(late.packets)
+                .startsWith("A0108ABCDEF%20d".formatted(nextSequence))
+                .endsWith("Z");
+        assertThat(describeEvents(late)).isEqualTo("MEC");
+        assertThat(diverged.packets).containsExactly("JS", "+the current session is 0108ABCDEF");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5,2", "4,1"})
+    void shouldWithdrawBandsThatWereRemovedDuringAHalt(int version, int expectedCount) {
+        long symbol = Symbols.encode("NEW");
+        startDay(version, OPEN);
+        appendInputs(
+                ControlInputs.encodeSymbolRules(symbol, 100_000, 0, HaltReason.NONE, 1),
+                ControlInputs.encodeHalt(symbol, true));
+        restartFromCheckpoint();
+
+        appendInputs(ControlInputs.encodeSymbolRules(symbol, 100_000, 0), ControlInputs.encodeHalt(symbol, false));
+
+        List<String> bands = readFields(Service.ITCH, "J", "NEW");
+        assertThat(bands).hasSize(expectedCount);
+        assertThat(bands.stream().skip(1)).allMatch("\0".repeat(16)::equals);
+    }
+
+    @Test
+    void shouldGiveASnapshotTheReasonOfAMarketHaltAfterTheClose() {
+        startDay(ProtocolVersion.CURRENT, OPEN);
+        appendInputs(AuctionInputs.encodeHalt(Symbols.ALL, HaltReason.CIRCUIT_BREAKER_3), CLOSE);
+        restartFromCheckpoint();
+
+        assertThat(readFields(Service.GLIMPSE, "H", "ACME")).containsExactly("H MWC3");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5,NEW_ISSUE,2,Y2", "5,NONE,0,'N '", "4,NEW_ISSUE,2,'  '"})
+    void shouldStateTheIpoFlagAndTheTierOfAListing(int version, HaltReason reason, int tier, String expected) {
+        long symbol = Symbols.encode("NEW");
+        startDay(version, OPEN);
+        appendInputs(
+                ControlInputs.encodeSymbolRules(symbol, 100_000, 0, reason, tier),
+                ControlInputs.encodeHalt(symbol, false));
+        restartFromCheckpoint();
+
+        for (Service service : List.of(Service.ITCH, Service.GLIMPSE)) {
+            assertThat(readFields(service, "R", "NEW"))
+                    .extracting(fields -> fields.substring(12, 14))
+                    .containsExactly(expected);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5,3", "4,1"})
+    void shouldNotReuseTheMatchNumberOfABrokenCross(int version, int expectedNumberCount) {
+        startDay(version, CLOSE);
+        SoupReader trades =
+                new SoupReader(feed, PUBLISHER, Service.ITCH, "Litch-1Password      TRADES%20d".formatted(1));
+        appendInputs(AuctionInputs.encodePreOpen());
+        feed.partition.enterOrder(TestClusters.ACME, Side.BUY, 300, 100_000);
+        for (int count = 0; count < 3; count++) {
+            feed.partition.enterOrder(TestClusters.ACME, Side.SELL, 100, 100_000);
+        }
+        appendInputs(OPEN, AuctionInputs.encodeStep());
+
+        feed.partition.breakTrade(0);
+        feed.partition.breakTrade(1);
+        feed.runFor(20);
+
+        for (SoupReader source : List.of(reader, trades)) {
+            List<Long> numbers = source.getMessages().stream()
+                    .filter(message -> message.startsWith("Q") || message.startsWith("B"))
+                    .map(message -> ISO_8859_1.encode(message).getLong(message.startsWith("Q") ? 31 : 11))
+                    .toList();
+            assertThat(numbers).hasSize(5).startsWith(numbers.get(0), numbers.get(0), numbers.get(2), numbers.get(2));
+            assertThat(numbers.stream().distinct()).hasSize(expectedNumberCount);
+        }
     }
 
     @Test
@@ -301,6 +387,37 @@ class ItchDayTest {
         feed = new SimulatedFeed(1, new MockPartition(TestClusters.LISTINGS, version), 1);
         reader = SoupReader.logIn(feed, PUBLISHER, Service.ITCH, 1);
         appendInputs(marketHours);
+    }
+
+    private void startNextDay() {
+        feed.getProcess(PUBLISHER).crash();
+        SimulatedProcess process = feed.simulation.startProcess(PUBLISHER);
+        ClusterDay day = feed.cluster.day();
+        PublisherNode nextPublisher = new PublisherNode(
+                process.getLoop(),
+                process.getHost().getDisk("next-day"),
+                List.of(feed.getDisk(PUBLISHER)),
+                feed.cluster.withDay(new ClusterDay(day.clusterId(), day.dayCounter() + 1, day.tradingDay() + 1)),
+                feed.getConfig(PUBLISHER));
+        process.addExitHook(nextPublisher::close);
+    }
+
+    private void restartFromCheckpoint() {
+        feed.tradeFor(1_000);
+        feed.getProcess(PUBLISHER).crash();
+        assertThat(feed.getDisk(PUBLISHER).listFiles()).contains(CheckpointFile.NAME);
+        feed.startNode(PUBLISHER);
+        feed.waitUntil(feed.getNode(PUBLISHER)::isReady);
+    }
+
+    /** Returns the text after the symbol of each message of {@code type} about {@code symbol}. */
+    private List<String> readFields(Service service, String type, String symbol) {
+        SoupReader source = SoupReader.logIn(feed, PUBLISHER, service, 1);
+        feed.runFor(100);
+        return source.getMessages().stream()
+                .filter(message -> message.startsWith(type) && message.startsWith(symbol + " ", 11))
+                .map(message -> message.substring(19))
+                .toList();
     }
 
     private void appendInputs(DirectBuffer... inputs) {

@@ -16,6 +16,7 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.ProtocolVersion;
+import com.wakefield.wex.protocol.Reports;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
@@ -25,6 +26,8 @@ import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.ReplicaStatusEncoder;
+import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestEncoder;
 import com.wakefield.wex.protocol.codec.SavedEntriesEncoder;
 import com.wakefield.wex.protocol.codec.SessionRulesInputEncoder;
@@ -35,6 +38,7 @@ import com.wakefield.wex.protocol.codec.SymbolRulesInputEncoder;
 import com.wakefield.wex.protocol.codec.WatchSavedPositionDecoder;
 import com.wakefield.wex.protocol.control.ControlInputs;
 import com.wakefield.wex.protocol.control.UtcOffsets;
+import com.wakefield.wex.protocol.trade.TradeFinder;
 import com.wakefield.wex.transport.Acceptor;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
@@ -65,7 +69,9 @@ public final class MockPartition {
 
     private static final int SESSION = 1;
 
-    private final ReferenceExchange reference = new ReferenceExchange(report -> {});
+    private final List<ReportDecoder> fills = new ArrayList<>();
+    private final List<Long> brokenMatchIds = new ArrayList<>();
+    private final ReferenceExchange reference = new ReferenceExchange(this::recordFill);
     private final NavigableMap<Long, UnsafeBuffer> entries = new TreeMap<>();
     private final Map<BookKey, String> trueBooks = new HashMap<>();
     private final List<Long> symbols;
@@ -135,6 +141,15 @@ public final class MockPartition {
         Stream.concat(symbols.stream(), Stream.of(newSymbols)).forEach(this::recordTrueBook);
     }
 
+    /** Breaks the day's trade of {@code tradeIndex}, from 0. */
+    void breakTrade(int tradeIndex) {
+        long matchId = fills.get(2 * tradeIndex).matchId();
+        TradeFinder finder = new TradeFinder(matchId, brokenMatchIds);
+        fills.forEach(finder::onReport);
+        appendControlInput(finder.findBreak().orElseThrow().encodeInput());
+        brokenMatchIds.add(matchId);
+    }
+
     /** Appends an enter, a replace, a cancel or a partial cancel. Some of them sweep several levels. */
     public void appendRandomOrder() {
         int quantity = 100 * random.nextInt(1, 10);
@@ -188,6 +203,14 @@ public final class MockPartition {
 
     public long getEndPosition() {
         return endPosition;
+    }
+
+    private void recordFill(ReportDecoder report) {
+        if (report.reportType() == ReportType.FILLED) {
+            fills.add(new Frame()
+                    .wrap(new UnsafeBuffer(Reports.copyFrame(report)), 0)
+                    .decode(new ReportDecoder()));
+        }
     }
 
     private long assignOrderId(long symbol) {

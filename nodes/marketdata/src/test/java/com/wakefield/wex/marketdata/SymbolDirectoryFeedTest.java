@@ -11,13 +11,17 @@ import com.wakefield.wex.client.listing.ListedSymbol;
 import com.wakefield.wex.config.market.Listing;
 import com.wakefield.wex.config.market.Listings;
 import com.wakefield.wex.marketdata.directory.DirectoryAccess;
+import com.wakefield.wex.marketdata.websocket.SimulatedBrowser;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Endpoint;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -72,6 +76,35 @@ class SymbolDirectoryFeedTest {
 
         assertThat(errors.get(0)).contains(DirectoryAccess.LIMIT_TEXT);
         assertThat(directories).hasSizeBetween(4, 5);
+    }
+
+    @Test
+    void shouldSpreadTheWebSocketRequestsOfManyConnectionsOverIterations() {
+        List<SimulatedBrowser> browsers = Stream.generate(() -> new SimulatedBrowser(feed, "relay-1-0"))
+                .limit(40)
+                .toList();
+        feed.runFor(100);
+        SimulatedProcess relay = feed.getProcess("relay-1-0");
+        relay.pause();
+        for (SimulatedBrowser browser : browsers) {
+            IntStream.range(0, 8).forEach(index -> browser.sendRequest("{'type':'directory','after':'ZZZZZZZZ'}"));
+        }
+        feed.runFor(10);
+
+        relay.resume();
+
+        feed.runFor(5);
+        assertThat(countPages(browsers)).isBetween(1L, 100L);
+        feed.runFor(100);
+        assertThat(countPages(browsers)).isEqualTo(320);
+    }
+
+    private static long countPages(List<SimulatedBrowser> browsers) {
+        browsers.forEach(SimulatedBrowser::readAndAnswerPings);
+        return browsers.stream()
+                .flatMap(browser -> browser.messages.stream())
+                .filter("{'type':'directory','symbols':[],'remaining_count':0}"::equals)
+                .count();
     }
 
     private void readDirectoryRepeatedly() {

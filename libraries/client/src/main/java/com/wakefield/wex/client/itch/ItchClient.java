@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ItchClient implements AutoCloseable {
     private static final String TRADES_ALIAS = "TRADES";
+    private static final int SESSION_LENGTH = 10;
     private static final byte END_OF_SNAPSHOT = 'G';
 
     /** A publisher sends a heartbeat each second, and answers a login within two. */
@@ -47,7 +48,11 @@ public final class ItchClient implements AutoCloseable {
     /** Since the last accepted login. */
     private int failureCount;
 
-    private boolean isSessionRefused;
+    /** The session that a publisher has named in place of this client's, since the last accepted login. */
+    private String replacementSession = "";
+    /** The number of consecutive attempts that have failed with {@link SessionRefusal#OTHER_DAY}. */
+    private int otherDayRefusalCount;
+
     private boolean hasPartialSnapshot;
 
     public ItchClient(ItchOptions options, ItchListener listener) throws IOException {
@@ -75,16 +80,18 @@ public final class ItchClient implements AutoCloseable {
      * Connects if necessary, and passes on the messages of one read. After any exception, close the client.
      *
      * @param timeoutMs how long to wait for input at most; 0 returns at once
-     * @throws IllegalStateException if a publisher refuses the credentials, or the client is closed
+     * @throws IllegalStateException if a publisher refuses the credentials, the session is of another day and no
+     *     publisher has it, or the client is closed
      */
     public void poll(long timeoutMs) throws IOException {
         if (isClosed()) {
             throw new IllegalStateException("the ITCH client is closed");
         }
         if (attempt == null && System.nanoTime() - nextAttemptNs >= 0) {
-            // Once every publisher has been tried, a login without a name shows whether the session has been replaced.
+            // A replaced session is given up only once every publisher has been tried.
             attempt = new Attempt(session.isEmpty()
-                    || (isSessionRefused && failureCount >= options.servers().size()));
+                    || (!replacementSession.isEmpty()
+                            && failureCount >= options.servers().size()));
         }
         if (attempt == null || attempt.channel.isRegistered()) {
             if (timeoutMs > 0) {
@@ -118,10 +125,11 @@ public final class ItchClient implements AutoCloseable {
         private final boolean isSnapshot;
         private final Endpoint server;
         private final SocketChannel channel = SocketChannel.open();
+        private final LoginResponse response = new LoginResponse();
         private @Nullable SoupBinTCPClient client;
         private long lastInputNs = System.nanoTime();
         private String snapshotSession = "";
-        private boolean isAccepted;
+
         private boolean isInListener;
 
         Attempt(boolean startsAnew) throws IOException {
@@ -141,7 +149,10 @@ public final class ItchClient implements AutoCloseable {
                 client = new SoupBinTCPClient(channel, this::onMessage, this);
                 client.login(createLogin());
             }
-            int length = client == null ? 0 : receivePackets(client);
+            int length = 0;
+            if (client != null) {
+                length = response.isAccepted() ? receivePackets(client) : readLoginResponse();
+            }
             if (length > 0) {
                 lastInputNs = System.nanoTime();
             }
@@ -152,22 +163,41 @@ public final class ItchClient implements AutoCloseable {
             }
         }
 
-        @Override
-        public void loginAccepted(SoupBinTCPClient source, SoupBinTCP.LoginAccepted accepted) throws IOException {
-            if (attempt != this || isAccepted) {
-                throw new IOException("unexpected Login Accepted");
+        private int readLoginResponse() throws IOException {
+            int length = response.readPacket(channel);
+            if (response.isUnauthorized()) {
+                throw new IllegalStateException(server + " has refused the password of "
+                        + options.credentials().username());
             }
-            String name = accepted.getSession().strip();
-            isAccepted = true;
+            if (response.isAccepted()) {
+                onLoginAccepted(response.getSession(), response.getSequence());
+            } else if (!response.getRejectCause().isEmpty()) {
+                onLoginRejected(response.getRejectCause());
+            }
+            return length;
+        }
+
+        private void onLoginRejected(String cause) {
+            if (SessionRefusal.REPLACED.matches(cause)) {
+                String name = SessionRefusal.REPLACED.parseCurrentSession(cause);
+                replacementSession = name.length() == SESSION_LENGTH ? name : "";
+            }
+            fail(cause);
+            if (otherDayRefusalCount >= options.servers().size()) {
+                throw new IllegalStateException("no publisher continues session " + session + ": " + cause);
+            }
+        }
+
+        private void onLoginAccepted(String name, long sequence) throws IOException {
             failureCount = 0;
-            isSessionRefused = false;
+            otherDayRefusalCount = 0;
+            replacementSession = "";
             if (startsAnew && name.equals(session)) {
                 disconnect();
                 return;
             }
-            if (!isSnapshot && accepted.getSequenceNumber() != (startsAnew ? 1 : nextSequence)) {
-                throw new IOException(
-                        "Login Accepted has the unexpected sequence number " + accepted.getSequenceNumber());
+            if (!isSnapshot && sequence != (startsAnew ? 1 : nextSequence)) {
+                throw new IOException("Login Accepted has the unexpected sequence number " + sequence);
             }
             boolean voidsMessages = startsAnew && (hasPartialSnapshot || !session.isEmpty());
             hasPartialSnapshot = isSnapshot;
@@ -180,13 +210,13 @@ public final class ItchClient implements AutoCloseable {
         }
 
         @Override
-        public void loginRejected(SoupBinTCPClient source, SoupBinTCP.LoginRejected rejected) {
-            if (rejected.getRejectReasonCode() == SoupBinTCP.LOGIN_REJECT_CODE_NOT_AUTHORIZED) {
-                throw new IllegalStateException(server + " has refused the password of "
-                        + options.credentials().username());
-            }
-            isSessionRefused = !startsAnew;
-            fail("the session is not available");
+        public void loginAccepted(SoupBinTCPClient source, SoupBinTCP.LoginAccepted accepted) throws IOException {
+            throw new IOException("unexpected Login Accepted");
+        }
+
+        @Override
+        public void loginRejected(SoupBinTCPClient source, SoupBinTCP.LoginRejected rejected) throws IOException {
+            throw new IOException("unexpected Login Rejected");
         }
 
         /** The silence timeout is shorter, and does not count the time for which the caller has not polled. */
@@ -205,6 +235,7 @@ public final class ItchClient implements AutoCloseable {
             if (attempt == this) {
                 disconnect();
                 serverIndex++;
+                otherDayRefusalCount = SessionRefusal.OTHER_DAY.matches(cause) ? otherDayRefusalCount + 1 : 0;
                 nextAttemptNs =
                         System.nanoTime() + (++failureCount < options.servers().size() ? 0 : RETRY_DELAY_NS);
                 listener.onConnectionError(server, cause);
@@ -239,7 +270,8 @@ public final class ItchClient implements AutoCloseable {
             login.setUsername(options.credentials().username());
             login.setPassword(options.credentials().password());
             String firstName = options.tradesOnly() ? TRADES_ALIAS : "";
-            login.setRequestedSession(startsAnew ? firstName : session);
+            String newName = session.isEmpty() ? firstName : replacementSession;
+            login.setRequestedSession(startsAnew ? newName : session);
             login.setRequestedSequenceNumber(startsAnew ? 1 : nextSequence);
             return login;
         }
@@ -248,9 +280,7 @@ public final class ItchClient implements AutoCloseable {
             if (attempt != this) {
                 return;
             }
-            if (!isAccepted) {
-                throw new IOException("a message precedes Login Accepted");
-            }
+
             if (!isSnapshot) {
                 passMessage(nextSequence++, message);
             } else if (!message.hasRemaining() || message.get(message.position()) != END_OF_SNAPSHOT) {

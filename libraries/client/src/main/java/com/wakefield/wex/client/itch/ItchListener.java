@@ -13,8 +13,8 @@ public interface ItchListener {
     void onMessage(long sequence, ByteBuffer message);
 
     /**
-     * All messages so far are void, and a snapshot or the first message follows. A snapshot was interrupted, or no
-     * publisher continues the session, as after a restore.
+     * All messages so far are void, and a snapshot or the first message follows. A snapshot was interrupted, or a
+     * publisher has replaced the session with another of the same day, as after a restore.
      */
     void onReset();
 

@@ -3,6 +3,7 @@ package com.wakefield.wex.transport.system;
 import com.wakefield.wex.transport.datagram.DatagramSocket;
 import java.io.IOException;
 import java.net.Inet4Address;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.net.StandardProtocolFamily;
@@ -27,8 +28,9 @@ final class NioDatagramSocket implements DatagramSocket, Runnable {
     private final SelectionKey key;
     private Runnable readHandler = () -> {};
 
-    /** Binds to {@code address} if {@code isServer}, and otherwise connects to it. */
-    NioDatagramSocket(Selector selector, InetSocketAddress address, boolean isServer) throws IOException {
+    /** Binds to {@code address} if {@code isServer}, and otherwise connects to it, from {@code source} if possible. */
+    NioDatagramSocket(Selector selector, InetSocketAddress address, boolean isServer, @Nullable InetAddress source)
+            throws IOException {
         channel = DatagramChannel.open(
                 address.getAddress() instanceof Inet4Address
                         ? StandardProtocolFamily.INET
@@ -42,6 +44,10 @@ final class NioDatagramSocket implements DatagramSocket, Runnable {
                         .setOption(StandardSocketOptions.SO_SNDBUF, SERVER_BUFFER_BYTES)
                         .bind(address);
             } else {
+                if (source != null && canReach(source, address.getAddress())) {
+                    // Linux also takes a multicast's interface from the bound address.
+                    channel.bind(new InetSocketAddress(source, 0));
+                }
                 channel.connect(address);
             }
             key = channel.configureBlocking(false).register(selector, 0, this);
@@ -49,6 +55,11 @@ final class NioDatagramSocket implements DatagramSocket, Runnable {
             CloseHelper.quietClose(channel);
             throw e;
         }
+    }
+
+    private static boolean canReach(InetAddress source, InetAddress target) {
+        return source instanceof Inet4Address == target instanceof Inet4Address
+                && (!source.isLoopbackAddress() || target.isLoopbackAddress());
     }
 
     /** Only sockets of the same user can share a port, and a server's TCP port keeps a second server off it. */

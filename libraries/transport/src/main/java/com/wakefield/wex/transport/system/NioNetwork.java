@@ -21,6 +21,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 
 /** TCP and UDP through a {@link Selector}. */
 final class NioNetwork implements Network {
@@ -99,7 +100,7 @@ final class NioNetwork implements Network {
 
     @Override
     public DatagramSocket bindDatagramSocket(Endpoint endpoint) {
-        return openDatagramSocket(endpoint, true);
+        return openDatagramSocket(endpoint, true, null);
     }
 
     /** Leaves half of the CPUs to the event loop and the kernel. The loop cannot keep more than two threads busy. */
@@ -111,7 +112,12 @@ final class NioNetwork implements Network {
 
     @Override
     public DatagramSocket connectDatagramSocket(Endpoint endpoint) {
-        return openDatagramSocket(endpoint, false);
+        return openDatagramSocket(endpoint, false, null);
+    }
+
+    @Override
+    public DatagramSocket connectDatagramSocket(Endpoint endpoint, String localHost) {
+        return openDatagramSocket(endpoint, false, localHost);
     }
 
     @Override
@@ -171,14 +177,17 @@ final class NioNetwork implements Network {
         }
     }
 
-    private DatagramSocket openDatagramSocket(Endpoint endpoint, boolean isServer) {
+    private DatagramSocket openDatagramSocket(Endpoint endpoint, boolean isServer, @Nullable String localHost) {
         String errorPrefix = "cannot " + (isServer ? "listen on" : "connect to") + " UDP " + endpoint + ": ";
         try {
             CompletableFuture<InetAddress> lookup = resolver.resolveHost(endpoint.host());
             if (!isServer && !lookup.isDone()) {
                 throw new IOException("the host's address is not known yet");
             }
-            return new NioDatagramSocket(selector, new InetSocketAddress(lookup.join(), endpoint.port()), isServer);
+            InetAddress source =
+                    localHost == null ? null : resolver.resolveHost(localHost).join();
+            return new NioDatagramSocket(
+                    selector, new InetSocketAddress(lookup.join(), endpoint.port()), isServer, source);
         } catch (CompletionException e) {
             throw new UncheckedIOException(errorPrefix + "unknown host", new IOException(e));
         } catch (IOException e) {

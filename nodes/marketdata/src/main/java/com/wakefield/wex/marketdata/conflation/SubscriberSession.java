@@ -56,7 +56,7 @@ public final class SubscriberSession {
     private int nextRow;
     private int roundRemainingCount;
     private long lastRoundNs;
-    
+
     private boolean imageScanDue;
     private boolean ranRoundEarly;
 
@@ -240,7 +240,8 @@ public final class SubscriberSession {
     /** Sends an image of the topic once its sequence is at least {@code minSequence}, and then its updates. */
     void setSubscription(int topicIndex, long minSequence) {
         int row = subscriptions.findRow(topicIndex);
-        subscriptions.requireImage(row == NO_ROW ? subscriptions.addRow(topicIndex) : row, minSequence, loop.getNowNs());
+        subscriptions.requireImage(
+                row == NO_ROW ? subscriptions.addRow(topicIndex) : row, minSequence, loop.getNowNs());
         scheduleImageScan();
         if (row == NO_ROW) {
             partitions = null;

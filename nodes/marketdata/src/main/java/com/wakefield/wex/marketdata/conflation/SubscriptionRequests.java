@@ -1,7 +1,5 @@
 package com.wakefield.wex.marketdata.conflation;
 
-import java.util.function.IntSupplier;
-
 import static java.util.Objects.requireNonNull;
 
 import com.wakefield.wex.marketdata.quota.Quota;
@@ -9,6 +7,7 @@ import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.SubscribeRejectReason;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.IntSupplier;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -34,10 +33,10 @@ public final class SubscriptionRequests {
     private @Nullable Queue<Request> requests;
 
     /** Null while there is none. */
-private @Nullable Queue<Task> tasks;
+    private @Nullable Queue<Task> tasks;
 
-private long taskBytes;
-private @Nullable Long2LongHashMap minSequencesByUnlistedSymbol;
+    private long taskBytes;
+    private @Nullable Long2LongHashMap minSequencesByUnlistedSymbol;
     private boolean subscribedToAll;
 
     // The progress of a subscription to all symbols, whose quota is acquired at its start.
@@ -47,7 +46,7 @@ private @Nullable Long2LongHashMap minSequencesByUnlistedSymbol;
 
     private record Request(boolean subscribes, long symbol, long minSequence) {}
 
-private record Task(int byteCount, IntSupplier action) {}
+    private record Task(int byteCount, IntSupplier action) {}
 
     SubscriptionRequests(
             Conflator conflator, SubscriberSession session, UpdateSink sink, FeedQuotas.Reservation reservation) {
@@ -76,15 +75,18 @@ private record Task(int byteCount, IntSupplier action) {}
         addRequest(new Request(false, symbol, 0));
     }
 
-    /** Runs {@code action} in this subscriber's turn, after its earlier tasks. It holds {@code byteCount} bytes until then, and returns its cost in steps. */
-public void addTask(int byteCount, IntSupplier action) {
-    scheduleSession();
-    tasks = tasks == null ? new ArrayDeque<>(2) : tasks;
-    tasks.add(new Task(BYTES_PER_REQUEST + byteCount, action));
-    taskBytes += BYTES_PER_REQUEST + byteCount;
-}
+    /**
+     * Runs {@code action} in this subscriber's turn, after its earlier tasks. It holds {@code byteCount} bytes until
+     * then, and returns its cost in steps.
+     */
+    public void addTask(int byteCount, IntSupplier action) {
+        scheduleSession();
+        tasks = tasks == null ? new ArrayDeque<>(2) : tasks;
+        tasks.add(new Task(BYTES_PER_REQUEST + byteCount, action));
+        taskBytes += BYTES_PER_REQUEST + byteCount;
+    }
 
-/** Returns the memory of the requests and tasks that have not been applied yet. */
+    /** Returns the memory of the requests and tasks that have not been applied yet. */
     public long getQueuedBytes() {
         return requests == null ? 0 : (long) requests.size() * BYTES_PER_REQUEST + taskBytes;
     }
@@ -98,17 +100,18 @@ public void addTask(int byteCount, IntSupplier action) {
         Queue<Request> queue = requireNonNull(requests);
         int stepCount = 0;
         while (stepCount < maxStepCount && tasks != null) {
-    Task task = tasks.remove();
-    tasks = tasks.isEmpty() ? null : tasks;
-    taskBytes -= task.byteCount();
-    stepCount += task.action().getAsInt();
-}
-for (; stepCount < maxStepCount && !queue.isEmpty(); stepCount++) {
+            Task task = tasks.remove();
+            tasks = tasks.isEmpty() ? null : tasks;
+            taskBytes -= task.byteCount();
+            stepCount += task.action().getAsInt();
+        }
+        for (; stepCount < maxStepCount && !queue.isEmpty(); stepCount++) {
             if (runStep(queue.element())) {
                 queue.remove();
             }
         }
-        if (queue.isEmpty() && tasks == null) { requests = null;
+        if (queue.isEmpty() && tasks == null) {
+            requests = null;
         }
         return Math.max(1, stepCount);
     }
@@ -121,13 +124,13 @@ for (; stepCount < maxStepCount && !queue.isEmpty(); stepCount++) {
     }
 
     void close() {
-    tasks = null;
-    taskBytes = 0;
-    cancelRequests();
-}
+        tasks = null;
+        taskBytes = 0;
+        cancelRequests();
+    }
 
-/** Discards the queued requests, and the subscriptions that wait for a listing. */
-private void cancelRequests() {
+    /** Discards the queued requests, and the subscriptions that wait for a listing. */
+    private void cancelRequests() {
         if (requests != null) {
             requests.clear();
         }
@@ -141,10 +144,11 @@ private void cancelRequests() {
     }
 
     private void addRequest(Request request) {
-    scheduleSession().add(request);
-}
+        scheduleSession().add(request);
+    }
 
-private Queue<Request> scheduleSession() { if (requests == null) {
+    private Queue<Request> scheduleSession() {
+        if (requests == null) {
             requests = new ArrayDeque<>();
             conflator.getRequestScheduler().addSession(username, this);
         }

@@ -13,7 +13,7 @@ final class SubscriptionTable {
     private int[] topicIndexes = new int[INITIAL_CAPACITY];
     private long[] sentVersions = new long[INITIAL_CAPACITY];
     private long[] minSequences = new long[INITIAL_CAPACITY];
-private long[] requestTimesNs = new long[INITIAL_CAPACITY];
+    private long[] requestTimesNs = new long[INITIAL_CAPACITY];
 
     /** The unacknowledged datagram that has the row's last book, or 0. */
     private long[] datagramSequences = new long[INITIAL_CAPACITY];
@@ -85,14 +85,14 @@ private long[] requestTimesNs = new long[INITIAL_CAPACITY];
     }
 
     /** Returns since when the row has waited for its minimum sequence. Repeating the request does not change it. */
-long getRequestNs(int row) {
-    return requestTimesNs[row];
-}
+    long getRequestNs(int row) {
+        return requestTimesNs[row];
+    }
 
-void requireImage(int row, long minSequence, long nowNs) {
-if (sentVersions[row] != BookTopics.NO_VERSION || minSequences[row] != minSequence) {
-    requestTimesNs[row] = nowNs;
-}
+    void requireImage(int row, long minSequence, long nowNs) {
+        if (sentVersions[row] != BookTopics.NO_VERSION || minSequences[row] != minSequence) {
+            requestTimesNs[row] = nowNs;
+        }
         sentVersions[row] = BookTopics.NO_VERSION;
         minSequences[row] = minSequence;
     }
@@ -104,7 +104,7 @@ if (sentVersions[row] != BookTopics.NO_VERSION || minSequences[row] != minSequen
         }
         topicIndexes[rowCount] = topicIndex;
         minSequences[rowCount] = 0;
-datagramSequences[rowCount] = 0;
+        datagramSequences[rowCount] = 0;
         rowsByTopic.put(topicIndex, rowCount);
         return rowCount++;
     }
@@ -117,7 +117,7 @@ datagramSequences[rowCount] = 0;
         topicIndexes[row] = topicIndexes[rowCount];
         sentVersions[row] = sentVersions[rowCount];
         minSequences[row] = minSequences[rowCount];
-requestTimesNs[row] = requestTimesNs[rowCount];
+        requestTimesNs[row] = requestTimesNs[rowCount];
         datagramSequences[row] = datagramSequences[rowCount];
         // The quota counts rows, so memory must follow them.
         if (rowCount >= INITIAL_CAPACITY && rowCount < topicIndexes.length / 4) {
@@ -130,7 +130,7 @@ requestTimesNs[row] = requestTimesNs[rowCount];
         topicIndexes = Arrays.copyOf(topicIndexes, capacity);
         sentVersions = Arrays.copyOf(sentVersions, capacity);
         minSequences = Arrays.copyOf(minSequences, capacity);
-requestTimesNs = Arrays.copyOf(requestTimesNs, capacity);
+        requestTimesNs = Arrays.copyOf(requestTimesNs, capacity);
         datagramSequences = Arrays.copyOf(datagramSequences, capacity);
     }
 }

@@ -14,9 +14,9 @@ public final class DirectoryAccess {
     public static final String LIMIT_TEXT = "too many requests for the symbol directory";
 
     /** The cost of sending a page, in the steps of a subscriber's task. */
-public static final int PAGE_STEP_COUNT = 64;
+    public static final int PAGE_STEP_COUNT = 64;
 
-private static final int PAGES_PER_SECOND = 16;
+    private static final int PAGES_PER_SECOND = 16;
 
     /** The whole directory may be read this often at once. */
     private static final int BURST_READ_COUNT = 4;

@@ -34,6 +34,9 @@ final class DayAnnouncer {
     /** By listing index, the round lot as a character. It is fixed at the listing, unlike the reference price. */
     private final StringBuilder roundLots;
 
+    /** Used only on a day that {@link DayState#hasAnnouncements}. */
+    private final Announcements announcements;
+
     private DayState state;
     private int announcedBookCount;
 
@@ -44,6 +47,7 @@ final class DayAnnouncer {
         this.state = start.getDayState();
         this.tradingStates = new StringBuilder(start.getTradingStates());
         this.roundLots = new StringBuilder(start.getRoundLots());
+        this.announcements = start.copyAnnouncements();
         this.announcedBookCount = engine.getBooks().size();
     }
 
@@ -53,6 +57,10 @@ final class DayAnnouncer {
 
     String getTradingStates() {
         return tradingStates.toString();
+    }
+
+    Announcements getAnnouncements() {
+        return announcements;
     }
 
     String getRoundLots() {
@@ -83,7 +91,8 @@ final class DayAnnouncer {
             if (state.hasRoundLots()) {
                 roundLots.append((char) MarketRules.computeRoundLot(book.getReferencePrice()));
             }
-            encoder.writeDirectory(book, getRoundLot(book));
+            announcements.recordListing(book);
+            writeDirectory(encoder, book);
             onStatusChanged(book);
         }
     }
@@ -101,15 +110,32 @@ final class DayAnnouncer {
         }
     }
 
+    void announceBands(OrderBook book) {
+        announcements.recordBands(book);
+        encoder.writeBands(book);
+    }
+
+    void announceBreak(OrderBook book, long matchId) {
+        encoder.writeBrokenTrade(book.getListingIndex(), announcements.getMatchNumber(matchId));
+        if (state.hasAnnouncements()) {
+            announcements.recordBreak(matchId);
+        }
+    }
+
     /** Writes what a snapshot has before its orders. */
     void writeSummary(ItchEncoder target) {
         target.writeSystemEvents(state.getEventCodes());
         for (OrderBook book : engine.getBooks()) {
-            target.writeDirectory(book, getRoundLot(book));
+            writeDirectory(target, book);
             int index = book.getListingIndex();
             if (index < tradingStates.length() && tradingStates.charAt(index) != UNANNOUNCED) {
-                target.writeTradingAction(book, tradingStates.charAt(index));
-                target.writeBands(book);
+                target.writeTradingAction(
+                        book,
+                        tradingStates.charAt(index),
+                        state.hasAnnouncements() ? announcements.getSymbol(book).haltReason() : getHaltReason(book));
+                if (book.getUpperBand() != 0) {
+                    target.writeBands(book);
+                }
             }
             if (book.shortSales.isInEffect()) {
                 target.writeShortSaleRestriction(book);
@@ -173,8 +199,22 @@ final class DayAnnouncer {
         char unhaltedState = book.getStatus().isCollecting() ? collectingState : TRADING;
         char tradingState = isHalted(book) ? HALTED : unhaltedState;
         tradingStates.setCharAt(book.getListingIndex(), tradingState);
-        encoder.writeTradingAction(book, tradingState);
-        encoder.writeBands(book);
+        announcements.recordHaltReason(book, getHaltReason(book));
+        encoder.writeTradingAction(book, tradingState, getHaltReason(book));
+        // The matcher has no bands while a symbol does not trade, so their removal at that time is no event.
+        boolean hadBands =
+                state.hasAnnouncements() && announcements.getSymbol(book).hasBands();
+        if (book.getUpperBand() != 0 || (tradingState == TRADING && hadBands)) {
+            announceBands(book);
+        }
+    }
+
+    private void writeDirectory(ItchEncoder target, OrderBook book) {
+        target.writeDirectory(book, getRoundLot(book), state.hasAnnouncements() ? announcements.getSymbol(book) : null);
+    }
+
+    private static HaltReason getHaltReason(OrderBook book) {
+        return book.isHalted() ? book.getOwnHaltReason() : book.getStatusReason();
     }
 
     private int getRoundLot(OrderBook book) {

@@ -14,6 +14,9 @@ record DayState(Phase phase, int version, UtcOffsets utcOffsets) {
     /** From this version, system hours start when orders are accepted, and round lots depend on the price. */
     static final int ROUND_LOT_VERSION = 4;
 
+    /** From this version, the messages depend on {@link Announcements}. */
+    private static final int ANNOUNCEMENTS_VERSION = 5;
+
     static final DayState START = new DayState(Phase.NOT_STARTED, SECOND_VERSION, UtcOffsets.UTC);
 
     enum Phase {
@@ -41,6 +44,10 @@ record DayState(Phase phase, int version, UtcOffsets utcOffsets) {
 
     boolean isFirstVersion() {
         return version == 1;
+    }
+
+    boolean hasAnnouncements() {
+        return version >= ANNOUNCEMENTS_VERSION;
     }
 
     boolean hasRoundLots() {

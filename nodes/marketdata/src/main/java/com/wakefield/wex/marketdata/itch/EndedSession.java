@@ -8,6 +8,7 @@ import java.io.DataInput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Map;
 import java.util.Optional;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
@@ -17,10 +18,12 @@ import org.slf4j.LoggerFactory;
 /**
  * The complete ITCH log of an earlier trading day. A reader whose publisher failed during the change of day has no
  * other source of that day's last messages.
+ *
+ * @param resumeLimits by the session's earlier names, the highest sequence number that a login may request
  */
-record EndedSession(Disk disk, ItchBlocks format, String name, ItchLog.Position end) {
+record EndedSession(Disk disk, ItchBlocks format, String name, ItchLog.Position end, Map<String, Long> resumeLimits) {
     private static final String FILE_NAME = "itch-end";
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final ByteBuffer NO_PACKETS = ByteBuffer.allocate(0);
     private static final Logger LOG = LoggerFactory.getLogger(EndedSession.class);
 
@@ -46,6 +49,7 @@ record EndedSession(Disk disk, ItchBlocks format, String name, ItchLog.Position 
             output.writeInt(format.partition());
             output.writeUTF(name);
             end.write(output);
+            SessionNames.writeResumeLimits(output, resumeLimits);
         });
         disk.syncDirectory();
     }
@@ -57,6 +61,14 @@ record EndedSession(Disk disk, ItchBlocks format, String name, ItchLog.Position 
                 && format.day().tradingDay() != next.day().tradingDay();
     }
 
+    boolean hasName(String requestedName) {
+        return name.equals(requestedName) || resumeLimits.containsKey(requestedName);
+    }
+
+    boolean canResume(String requestedName, long requestedSequence) {
+        return name.equals(requestedName) || requestedSequence <= resumeLimits.getOrDefault(requestedName, -1L);
+    }
+
     /** Returns null if {@code requestedSequence} is past the end. {@code worker} reads the file. */
     @Nullable
     PacketCursor tryOpenCursor(Worker worker, long requestedSequence) {
@@ -66,12 +78,16 @@ record EndedSession(Disk disk, ItchBlocks format, String name, ItchLog.Position 
 
     private static EndedSession read(Disk disk, DataInput input) throws IOException {
         int version = input.readInt();
-        if (version != FORMAT_VERSION) {
-            throw new IOException("its format version is " + version + ", expected " + FORMAT_VERSION);
+        if (version < 1 || version > FORMAT_VERSION) {
+            throw new IOException("its format version is " + version + ", expected 1 to " + FORMAT_VERSION);
         }
         ClusterDay day = new ClusterDay(input.readLong(), input.readInt(), input.readInt());
         return new EndedSession(
-                disk, new ItchBlocks(day, input.readInt()), input.readUTF(), ItchLog.Position.read(input));
+                disk,
+                new ItchBlocks(day, input.readInt()),
+                input.readUTF(),
+                ItchLog.Position.read(input),
+                version == 1 ? Map.of() : SessionNames.readResumeLimits(input));
     }
 
     private final class Cursor implements PacketCursor {

@@ -40,17 +40,22 @@ class ItchBookListener implements BookListener {
 
     @Override
     public void onAuction(OrderBook book, AuctionType type, int price, long quantity, long lastMatchId) {
-        encoder.writeCrossTrade(book.getListingIndex(), type, price, quantity, lastMatchId);
+        encoder.writeCrossTrade(
+                book.getListingIndex(),
+                type,
+                price,
+                quantity,
+                announcer.getAnnouncements().getMatchNumber(lastMatchId));
     }
 
     @Override
     public void onTradeBroken(OrderBook book, long matchId) {
-        encoder.writeBrokenTrade(book.getListingIndex(), matchId);
+        announcer.announceBreak(book, matchId);
     }
 
     @Override
     public void onBandsChanged(OrderBook book) {
-        encoder.writeBandChange(book);
+        announcer.announceBands(book);
     }
 
     @Override

@@ -10,13 +10,20 @@ import java.io.IOException;
 /** The state of an {@link ItchFeed} between two journal entries, from which a restarted publisher can continue. */
 public final class ItchCheckpoint {
     public static final ItchCheckpoint START = new ItchCheckpoint(
-            ItchLog.Position.START, ItchLog.Position.START, DayState.START, "", "", new SessionNames());
+            ItchLog.Position.START,
+            ItchLog.Position.START,
+            DayState.START,
+            "",
+            "",
+            new Announcements(),
+            new SessionNames());
 
     private final ItchLog.Position position;
     private final ItchLog.Position tradesPosition;
     private final DayState dayState;
     private final String tradingStates;
     private final String roundLots;
+    private final Announcements announcements;
     private final SessionNames sessionNames;
 
     ItchCheckpoint(
@@ -25,6 +32,7 @@ public final class ItchCheckpoint {
             DayState dayState,
             String tradingStates,
             String roundLots,
+            Announcements announcements,
             SessionNames sessionNames) {
         this.sessionNames = sessionNames.createCopy();
         this.position = position;
@@ -32,6 +40,7 @@ public final class ItchCheckpoint {
         this.dayState = dayState;
         this.tradingStates = tradingStates;
         this.roundLots = roundLots;
+        this.announcements = announcements.createCopy();
     }
 
     public static ItchCheckpoint read(DataInput input) throws IOException {
@@ -47,6 +56,7 @@ public final class ItchCheckpoint {
                 dayState,
                 input.readUTF(),
                 dayState.hasRoundLots() ? input.readUTF() : "",
+                dayState.hasAnnouncements() ? Announcements.read(input) : new Announcements(),
                 SessionNames.read(input));
     }
 
@@ -61,6 +71,9 @@ public final class ItchCheckpoint {
         output.writeUTF(tradingStates);
         if (dayState.hasRoundLots()) {
             output.writeUTF(roundLots);
+        }
+        if (dayState.hasAnnouncements()) {
+            announcements.write(output);
         }
         sessionNames.write(output);
     }
@@ -85,6 +98,10 @@ public final class ItchCheckpoint {
 
     SessionNames copySessionNames() {
         return sessionNames.createCopy();
+    }
+
+    Announcements copyAnnouncements() {
+        return announcements.createCopy();
     }
 
     String getRoundLots() {

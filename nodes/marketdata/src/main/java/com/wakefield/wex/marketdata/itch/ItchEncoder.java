@@ -11,6 +11,7 @@ import com.wakefield.wex.protocol.codec.Side;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes TotalView-ITCH 5.0 messages, each in a sequenced packet. */
 final class ItchEncoder {
@@ -79,12 +80,18 @@ final class ItchEncoder {
         }
     }
 
-    void writeDirectory(OrderBook book, int roundLotSize) {
+    /** Without {@code symbol}, the IPO flag and the LULD tier are blank. */
+    void writeDirectory(OrderBook book, int roundLotSize, Announcements.@Nullable SymbolState symbol) {
+        String flags = "  ";
+        if (symbol != null) {
+            flags = (symbol.isNewIssue() ? "Y" : "N") + (symbol.luldTier() == 0 ? " " : symbol.luldTier());
+        }
         putSymbol(startMessage('R', DIRECTORY_LENGTH, getLocate(book.getListingIndex())), book.getListingIndex())
                 .put(" N".getBytes(US_ASCII)) // no market category, normal financial status
                 .putInt(roundLotSize)
-                .put("NCZ P    "
-                        .getBytes(US_ASCII)) // odd lots allowed, common stock, no subtype, live, four blank flags
+                .put("NCZ P ".getBytes(US_ASCII)) // odd lots allowed, common stock, no subtype, live, no threshold flag
+                .put(flags.getBytes(US_ASCII))
+                .put((byte) ' ') // no ETP flag
                 .putInt(0) // leverage factor
                 .put((byte) 'N'); // not inverse
     }
@@ -96,23 +103,15 @@ final class ItchEncoder {
                 .put(message);
     }
 
-    void writeTradingAction(OrderBook book, char tradingState) {
-        HaltReason reason = book.isHalted() ? book.getOwnHaltReason() : book.getStatusReason();
+    void writeTradingAction(OrderBook book, char tradingState, HaltReason reason) {
         String code = tradingState == DayAnnouncer.TRADING ? "" : reason.getItchCode();
         String text = tradingState + " " + code + " ".repeat(REASON_LENGTH - code.length());
         putSymbol(startMessage('H', TRADING_ACTION_LENGTH, getLocate(book.getListingIndex())), book.getListingIndex())
                 .put(text.getBytes(US_ASCII));
     }
 
-    /** ITCH has no message for price bands, so they are sent as a LULD auction collar, if the symbol has any. */
+    /** ITCH has no message for price bands, so they are sent as a LULD auction collar, with zeros for none. */
     void writeBands(OrderBook book) {
-        if (book.getUpperBand() != 0) {
-            writeBandChange(book);
-        }
-    }
-
-    /** Like {@link #writeBands}, but bands that have ended are sent as zeros. */
-    void writeBandChange(OrderBook book) {
         putSymbol(startMessage('J', BANDS_LENGTH, getLocate(book.getListingIndex())), book.getListingIndex())
                 .putInt(book.getBandReference())
                 .putInt(book.getUpperBand())

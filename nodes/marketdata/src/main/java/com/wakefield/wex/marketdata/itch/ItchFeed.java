@@ -16,6 +16,7 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.disk.Disk;
 import com.wakefield.wex.transport.node.ClientDrain;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +91,7 @@ public final class ItchFeed implements AutoCloseable {
                         format,
                         start.getTradesPosition(),
                         TradeChannel.ignoreBacklog(listener)),
+                format,
                 engine.getBooks(),
                 encoder,
                 session::getName,
@@ -110,23 +112,19 @@ public final class ItchFeed implements AutoCloseable {
         directories.stream()
                 .flatMap(directory -> EndedSession.readFile(directory).stream())
                 .filter(session -> session.precedes(format))
-                .forEach(session -> itchServer.addOtherSession(name -> name.equals(session.name())
-                        ? sequence -> session.tryOpenCursor(log.getReadWorker(), sequence)
-                        : null));
+                .forEach(session -> itchServer.addOtherSession(name ->
+                        session.hasName(name) ? new EndedSessionLogin(() -> session, log.getReadWorker()) : null));
     }
 
     /** Only the end of its journal tells the name of {@code session}, so a login with any name of its day waits. */
     public void serveUnfinishedSession(UnfinishedSession session, Runnable onLogin) {
-        itchServer.addOtherSession(name ->
-                !SessionNames.hasDate(name, session.getDay().tradingDay())
-                        ? null
-                        : sequence -> {
-                            onLogin.run();
-                            EndedSession ended = session.getEndedSession();
-                            return ended != null && ended.name().equals(name)
-                                    ? ended.tryOpenCursor(log.getReadWorker(), sequence)
-                                    : null;
-                        });
+        Supplier<@Nullable EndedSession> source = () -> {
+            onLogin.run();
+            return session.getEndedSession();
+        };
+        itchServer.addOtherSession(name -> SessionNames.hasDate(name, session.getFormat())
+                ? new EndedSessionLogin(source, log.getReadWorker())
+                : null);
     }
 
     /** Applies {@code entry} to the matcher and appends the resulting messages. */
@@ -192,6 +190,7 @@ public final class ItchFeed implements AutoCloseable {
                 announcer.getState(),
                 announcer.getTradingStates(),
                 announcer.getRoundLots(),
+                announcer.getAnnouncements(),
                 sessionNames);
     }
 
@@ -220,7 +219,11 @@ public final class ItchFeed implements AutoCloseable {
             log.sync(() -> log.getReadWorker()
                     .execute(
                             new EndedSession(
-                                    disk, format, itchServer.getCurrentSession().getName(), end)::writeFile,
+                                    disk,
+                                    format,
+                                    itchServer.getCurrentSession().getName(),
+                                    end,
+                                    sessionNames.copyResumeLimits())::writeFile,
                             () -> isEndRecorded = true));
         }
     }
@@ -243,11 +246,12 @@ public final class ItchFeed implements AutoCloseable {
         }
 
         @Override
-        public boolean mayResume(String name, long requestedSequence) {
-            return !current
+        public @Nullable String findRefusal(String name, long requestedSequence) {
+            boolean mayResume = !current
                     || name.isEmpty()
                     || name.equals(getName())
                     || sessionNames.canResume(name, requestedSequence);
+            return mayResume ? null : SessionNames.describeRefusal(name, getName(), format);
         }
     }
 
@@ -287,13 +291,21 @@ public final class ItchFeed implements AutoCloseable {
         @Override
         public void onAuction(OrderBook book, AuctionType type, int price, long quantity, long lastMatchId) {
             super.onAuction(book, type, price, quantity, lastMatchId);
-            trades.startMessage().writeCrossTrade(book.getListingIndex(), type, price, quantity, lastMatchId);
+            trades.startMessage()
+                    .writeCrossTrade(
+                            book.getListingIndex(),
+                            type,
+                            price,
+                            quantity,
+                            announcer.getAnnouncements().getMatchNumber(lastMatchId));
         }
 
         @Override
         public void onTradeBroken(OrderBook book, long matchId) {
+            trades.startMessage()
+                    .writeBrokenTrade(
+                            book.getListingIndex(), announcer.getAnnouncements().getMatchNumber(matchId));
             super.onTradeBroken(book, matchId);
-            trades.startMessage().writeBrokenTrade(book.getListingIndex(), matchId);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package com.wakefield.wex.marketdata.itch;
 
+import com.wakefield.wex.client.itch.SessionRefusal;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.HistoryInputDecoder;
@@ -38,9 +39,7 @@ final class SessionNames {
         names.historyEpoch = input.readLong();
         names.nextSequence = input.readLong();
         names.lastMessagePosition = input.readLong();
-        for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            names.resumeLimits.put(input.readUTF(), input.readLong());
-        }
+        names.resumeLimits.putAll(readResumeLimits(input));
         return names;
     }
 
@@ -50,11 +49,7 @@ final class SessionNames {
         output.writeLong(historyEpoch);
         output.writeLong(nextSequence);
         output.writeLong(lastMessagePosition);
-        output.writeInt(resumeLimits.size());
-        for (Map.Entry<String, Long> limit : resumeLimits.entrySet()) {
-            output.writeUTF(limit.getKey());
-            output.writeLong(limit.getValue());
-        }
+        writeResumeLimits(output, resumeLimits);
     }
 
     SessionNames createCopy() {
@@ -68,10 +63,20 @@ final class SessionNames {
         return copy;
     }
 
-    /** Returns whether {@code name} has the date of {@code tradingDay} in either form of a name. */
-    static boolean hasDate(String name, int tradingDay) {
-        String date = formatDate(tradingDay);
-        return name.startsWith(date) || name.startsWith(date.substring(2));
+    /**
+     * Returns whether {@code name}, of orders or of trades, has the date of {@code format} in either form of a name.
+     */
+    static boolean hasDate(String name, ItchBlocks format) {
+        String date = formatDate(format.day().tradingDay());
+        boolean hasYear = name.matches(String.format(Locale.ROOT, ".\\d{5}[A-Z]%03d", format.partition()));
+        String prefix = hasYear ? date : date.substring(2);
+        int offset = name.startsWith(TradeChannel.NAME_PREFIX) ? TradeChannel.NAME_PREFIX.length() : 0;
+        return name.startsWith(prefix.substring(offset), offset);
+    }
+
+    /** Returns why {@code name} cannot be continued in {@code currentName}, the session of {@code format}. */
+    static String describeRefusal(String name, String currentName, ItchBlocks format) {
+        return (hasDate(name, format) ? SessionRefusal.REPLACED : SessionRefusal.OTHER_DAY).formatCause(currentName);
     }
 
     /**
@@ -87,6 +92,27 @@ final class SessionNames {
         // An ID is at least History.MIN_ID, which has seven digits.
         String digits = Long.toString(historyId, ID_RADIX).toUpperCase(Locale.ROOT);
         return date.substring(2) + digits.substring(digits.length() - ID_DIGIT_COUNT);
+    }
+
+    /** Returns the highest sequence number that a login may request, by earlier name. */
+    Map<String, Long> copyResumeLimits() {
+        return new TreeMap<>(resumeLimits);
+    }
+
+    static Map<String, Long> readResumeLimits(DataInput input) throws IOException {
+        Map<String, Long> limits = new TreeMap<>();
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            limits.put(input.readUTF(), input.readLong());
+        }
+        return limits;
+    }
+
+    static void writeResumeLimits(DataOutput output, Map<String, Long> limits) throws IOException {
+        output.writeInt(limits.size());
+        for (Map.Entry<String, Long> limit : limits.entrySet()) {
+            output.writeUTF(limit.getKey());
+            output.writeLong(limit.getValue());
+        }
     }
 
     /** Returns whether a reader of the earlier session {@code name} has only messages that this session has too. */

@@ -228,8 +228,11 @@ final class SoupConnection implements ByteConnection.Handler {
 
     private void tryAcceptLogin() {
         SoupServer.CurrentSession current = server.getCurrentSession();
-        if (server.isInCurrentSession(this) && !current.mayResume(sessionName, requestedSequence)) {
-            rejectLogin(SoupPackets.REJECT_SESSION_UNAVAILABLE, "the current session is " + current.getName());
+        String refusal = server.isInCurrentSession(this)
+                ? current.findRefusal(sessionName, requestedSequence)
+                : requireNonNull(cursorFactory).findRefusal(sessionName, requestedSequence);
+        if (refusal != null) {
+            rejectLogin(SoupPackets.REJECT_SESSION_UNAVAILABLE, refusal);
             return;
         }
         cursor = requireNonNull(cursorFactory).tryOpenCursor(requestedSequence);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.wakefield.wex.admin.DeliveryOperations.ItchReaderState;
 import com.wakefield.wex.admin.DeliveryOperations.ItchReaders;
+import com.wakefield.wex.client.itch.SessionRefusal;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.accounts.AccessProtocol;
 import com.wakefield.wex.config.accounts.Account;
@@ -54,6 +55,11 @@ final class SoupServer implements Agent {
         @Nullable
         PacketCursor tryOpenCursor(long requestedSequence);
 
+        /** Returns the cause if it is certain that the login cannot continue at that sequence, and otherwise null. */
+        default @Nullable String findRefusal(String requestedName, long requestedSequence) {
+            return null;
+        }
+
         /** Returns the name for Login Accepted. */
         default String resolveName(String requestedName) {
             return requestedName;
@@ -64,8 +70,9 @@ final class SoupServer implements Agent {
     interface CurrentSession {
         String getName();
 
-        /** Returns false only if it is certain that a login with {@code name} cannot continue at that sequence. */
-        boolean mayResume(String name, long requestedSequence);
+        /** See {@link CursorFactory#findRefusal}. */
+        @Nullable
+        String findRefusal(String name, long requestedSequence);
     }
 
     SoupServer(
@@ -113,7 +120,7 @@ final class SoupServer implements Agent {
     void onSessionRenamed() {
         List.copyOf(readers).stream()
                 .filter(reader -> isInCurrentSession(reader) && reader.isLoginAccepted())
-                .forEach(reader -> reader.disconnect("the current session is " + currentSession.getName()));
+                .forEach(reader -> reader.disconnect(SessionRefusal.REPLACED.formatCause(currentSession.getName())));
     }
 
     boolean hasReaders() {

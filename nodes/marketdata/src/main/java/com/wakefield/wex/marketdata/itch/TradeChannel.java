@@ -15,9 +15,10 @@ final class TradeChannel implements AutoCloseable {
     /** Selects the current session. */
     private static final String ALIAS = "TRADES";
 
-    private static final String NAME_PREFIX = "T";
+    static final String NAME_PREFIX = "T";
 
     private final ItchLog log;
+    private final ItchBlocks format;
     private final ItchEncoder encoder;
     private final ItchEncoder orderEncoder;
     private final Supplier<String> orderSessionName;
@@ -27,11 +28,13 @@ final class TradeChannel implements AutoCloseable {
     /** {@code orderEncoder} supplies the timestamps. */
     TradeChannel(
             ItchLog log,
+            ItchBlocks format,
             List<OrderBook> books,
             ItchEncoder orderEncoder,
             Supplier<String> orderSessionName,
             BooleanSupplier isCurrent) {
         this.log = log;
+        this.format = format;
         this.encoder = new ItchEncoder(books, log);
         this.orderEncoder = orderEncoder;
         this.orderSessionName = orderSessionName;
@@ -71,12 +74,17 @@ final class TradeChannel implements AutoCloseable {
         return new SoupServer.CursorFactory() {
             @Override
             public @Nullable PacketCursor tryOpenCursor(long requestedSequence) {
-                boolean canServe = isCurrent.getAsBoolean()
-                        && (requestedName.equals(ALIAS) || requestedName.equals(getName()))
-                        && requestedSequence <= log.getNextSequence();
+                boolean canServe = isCurrent.getAsBoolean() && requestedSequence <= log.getNextSequence();
                 return canServe
                         ? new Cursor(log.openCursor(requestedSequence == 0 ? log.getNextSequence() : requestedSequence))
                         : null;
+            }
+
+            @Override
+            public @Nullable String findRefusal(String name, long requestedSequence) {
+                return !isCurrent.getAsBoolean() || name.equals(ALIAS) || name.equals(getName())
+                        ? null
+                        : SessionNames.describeRefusal(name, getName(), format);
             }
 
             @Override

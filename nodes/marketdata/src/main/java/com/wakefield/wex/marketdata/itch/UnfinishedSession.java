@@ -39,6 +39,10 @@ public final class UnfinishedSession {
         return format.day();
     }
 
+    ItchBlocks getFormat() {
+        return format;
+    }
+
     public int getPartition() {
         return format.partition();
     }
@@ -93,7 +97,7 @@ public final class UnfinishedSession {
             }
             file.sync();
             String name = sessionNames.formatName(format, engine.getRecoveryNumber());
-            EndedSession session = new EndedSession(disk, format, name, writtenEnd);
+            EndedSession session = new EndedSession(disk, format, name, writtenEnd, sessionNames.copyResumeLimits());
             session.writeFile();
             endedSession = session;
         }

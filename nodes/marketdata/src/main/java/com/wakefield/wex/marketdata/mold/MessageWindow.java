@@ -36,6 +36,15 @@ final class MessageWindow {
         return nextSequence;
     }
 
+    /** Returns an empty string before the first {@link #continueAt}. */
+    String getSession() {
+        return session;
+    }
+
+    boolean isContinuedBy(String newSession, long sequence) {
+        return session.equals(newSession) && sequence == nextSequence;
+    }
+
     boolean hasEnded() {
         return hasEnded;
     }
@@ -54,7 +63,7 @@ final class MessageWindow {
 
     /** Sets the session and sequence number of the next message, and discards the messages unless it follows them. */
     void continueAt(String newSession, long sequence) {
-        if (!session.equals(newSession) || sequence != nextSequence) {
+        if (!isContinuedBy(newSession, sequence)) {
             session = newSession;
             sessionBytes = newSession.getBytes(US_ASCII);
             nextSequence = sequence;

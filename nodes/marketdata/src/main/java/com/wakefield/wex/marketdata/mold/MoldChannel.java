@@ -1,8 +1,10 @@
 package com.wakefield.wex.marketdata.mold;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.wakefield.wex.client.itch.SessionRefusal;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.accounts.AccessProtocol;
 import com.wakefield.wex.config.accounts.Account;
@@ -33,6 +35,8 @@ public final class MoldChannel {
 
     /** 22 MB, or about 600,000 messages. */
     private static final int MAX_PAGE_COUNT = 16 * 1024;
+    /** An empty window is filled with this many earlier messages, because all readers lack the same ones then. */
+    private static final int BACKFILL_MESSAGE_COUNT = 600_000;
 
     /** Only a heartbeat reveals the loss of the last packet, so it comes sooner than the specification's second. */
     private static final long HEARTBEAT_INTERVAL_NS = MILLISECONDS.toNanos(100);
@@ -54,7 +58,10 @@ public final class MoldChannel {
     private @Nullable SoupClient upstream;
     private int publisherIndex;
     private long sentSequence;
-    private boolean wasLoggedIn;
+    /** Whether the next login asks for the message that follows the window. */
+    private boolean continuesWindow;
+
+    private boolean startsBackfill;
     private String loggedCause = "";
 
     /** Throws an UncheckedIOException if the request port cannot be bound, or a destination has no route. */
@@ -64,7 +71,7 @@ public final class MoldChannel {
         this.config = config;
         this.publisherIndex = cluster.getNodes(NodeKind.RELAY).indexOf(relay);
         this.sockets = config.destinations().stream()
-                .map(loop.getNetwork()::connectDatagramSocket)
+                .map(destination -> loop.getNetwork().connectDatagramSocket(destination, relay.host()))
                 .toList();
         this.loginTimer = loop.createTimer(this::startLogin);
         this.heartbeatTimer = loop.createTimer(this::sendHeartbeat);
@@ -97,13 +104,11 @@ public final class MoldChannel {
         return upstream != null && upstream.isLoggedIn();
     }
 
-    /**
-     * The next sequence number may be of a lost history, so only the first attempt asks for it. After a later one,
-     * readers request the messages in between.
-     */
     private void startLogin() {
-        upstream = tryLogIn("", wasLoggedIn ? window.getNextSequence() : 0, new UpstreamListener());
-        wasLoggedIn = false;
+        startsBackfill = false;
+        upstream = continuesWindow
+                ? tryLogIn(window.getSession(), window.getNextSequence(), new UpstreamListener())
+                : tryLogIn("", 0, new UpstreamListener());
         if (upstream == null) {
             onUpstreamLost("there is no itch account " + config.username());
         }
@@ -135,7 +140,7 @@ public final class MoldChannel {
 
     /** A channel without a publisher is silent, so that its readers can tell that from a quiet market. */
     private void sendHeartbeat() {
-        if (isLoggedIn() || window.hasEnded()) {
+        if ((isLoggedIn() || window.hasEnded()) && sentSequence <= window.getNextSequence()) {
             sendPacket();
         }
     }
@@ -151,11 +156,17 @@ public final class MoldChannel {
     private final class UpstreamListener implements SoupClient.Listener {
         @Override
         public void onLogin(String session, long nextSequence) {
-            window.continueAt(session, nextSequence);
-            sentSequence = nextSequence;
-            wasLoggedIn = true;
+            if (!window.isContinuedBy(session, nextSequence)) {
+                window.continueAt(session, Math.max(1, nextSequence - BACKFILL_MESSAGE_COUNT));
+                sentSequence = nextSequence;
+                startsBackfill = window.getNextSequence() < nextSequence;
+            }
+            continuesWindow = true;
             loggedCause = "";
             backoff.resetDelay();
+            if (startsBackfill) {
+                requireNonNull(upstream).close("the channel reads earlier messages first");
+            }
         }
 
         @Override
@@ -180,12 +191,15 @@ public final class MoldChannel {
 
         @Override
         public void onClose(String cause) {
-            if (window.hasEnded()) {
+            if (startsBackfill) {
+                loginTimer.schedule(0);
+            } else if (window.hasEnded()) {
                 // This relay may have begun the next day before the publishers.
-                wasLoggedIn = false;
+                continuesWindow = false;
                 publisherIndex++;
                 loginTimer.schedule(END_OF_SESSION_DURATION_NS);
             } else {
+                continuesWindow &= !SessionRefusal.REPLACED.matches(cause) && !SessionRefusal.OTHER_DAY.matches(cause);
                 onUpstreamLost(cause);
             }
         }

@@ -93,6 +93,10 @@ final class MoldRequestServer {
             return;
         }
         Replay replay = replaysByReader.get(request.reader());
+        if (replay != null && replay.startsAfter(request)) {
+            replay.close();
+            replay = null;
+        }
         if (replay == null && request.sequence() > 0 && replaysByReader.size() < MAX_REPLAY_COUNT) {
             replay = new Replay(request);
             replaysByReader.put(request.reader(), replay);
@@ -164,7 +168,13 @@ final class MoldRequestServer {
             onBatchEnd();
         }
 
+        private boolean startsAfter(Request request) {
+            return window.getSession().equals(request.session())
+                    && !window.covers(request.session(), request.sequence());
+        }
+
         private void close() {
+            idleTimer.dispose();
             replaysByReader.remove(lastRequest.reader());
             if (client != null) {
                 client.close("the replay is idle");

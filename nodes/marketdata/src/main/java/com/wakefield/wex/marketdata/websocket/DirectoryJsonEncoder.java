@@ -1,20 +1,14 @@
 package com.wakefield.wex.marketdata.websocket;
 
-import com.wakefield.wex.config.directory.SymbolDirectory;
-
-import org.jspecify.annotations.Nullable;
-
-import org.agrona.collections.Long2ObjectHashMap;
-
-import org.agrona.DirectBuffer;
-
-import java.io.ByteArrayOutputStream;
-
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.wakefield.wex.config.directory.SymbolDirectory;
 import com.wakefield.wex.protocol.Frame;
-
 import com.wakefield.wex.protocol.codec.DirectoryEntryDecoder;
+import java.io.ByteArrayOutputStream;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes {@code directory} messages. Each symbol's object is encoded once, and then copied into the pages. */
 final class DirectoryJsonEncoder {
@@ -39,7 +33,8 @@ final class DirectoryJsonEncoder {
                 output.write(',');
             }
             if (frame.wrap(page, offset).decode(entry).symbol() != 0) {
-                output.writeBytes(entriesBySymbol.computeIfAbsent(entry.symbol(), (long symbol) -> FeedJson.encodeDirectoryEntry(entry)));
+                output.writeBytes(entriesBySymbol.computeIfAbsent(
+                        entry.symbol(), (long symbol) -> FeedJson.encodeDirectoryEntry(entry)));
             }
         }
         output.writeBytes(("],\"remaining_count\":" + entry.remainingCount() + "}").getBytes(US_ASCII));

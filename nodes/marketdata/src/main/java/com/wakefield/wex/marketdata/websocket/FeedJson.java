@@ -2,7 +2,6 @@ package com.wakefield.wex.marketdata.websocket;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.DirectoryEntryDecoder;
@@ -11,7 +10,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Locale;
-import org.agrona.DirectBuffer;
 
 /** Encodes the server's JSON messages, except those of {@link UpdateJsonEncoder}. */
 final class FeedJson {
@@ -52,28 +50,28 @@ final class FeedJson {
     }
 
     static byte[] encodeDirectoryEntry(DirectoryEntryDecoder entry) {
-  return encodeObject(json -> {
-                    json.writeStringField("symbol", Symbols.decode(entry.symbol()));
-                    json.writeStringField("reference_price", Prices.format(entry.referencePrice()));
-                    json.writeStringField("tick_size", Prices.format(entry.tickSize()));
-                    json.writeNumberField("collar_basis_points", entry.collarBasisPoints());
-                    json.writeNumberField("luld_tier", entry.luldTier());
-                    json.writeNumberField("partition", entry.partition());
-  });
-}
+        return encodeObject(json -> {
+            json.writeStringField("symbol", Symbols.decode(entry.symbol()));
+            json.writeStringField("reference_price", Prices.format(entry.referencePrice()));
+            json.writeStringField("tick_size", Prices.format(entry.tickSize()));
+            json.writeNumberField("collar_basis_points", entry.collarBasisPoints());
+            json.writeNumberField("luld_tier", entry.luldTier());
+            json.writeNumberField("partition", entry.partition());
+        });
+    }
 
-private static byte[] encodeMessage(String type, FieldWriter fields) {
-  return encodeObject(json -> {
+    private static byte[] encodeMessage(String type, FieldWriter fields) {
+        return encodeObject(json -> {
             json.writeStringField("type", type);
             fields.writeFields(json);
-  });
-}
+        });
+    }
 
-private static byte[] encodeObject(FieldWriter fields) {
+    private static byte[] encodeObject(FieldWriter fields) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try (JsonGenerator json = FACTORY.createGenerator(bytes)) {
             json.writeStartObject();
-            
+
             fields.writeFields(json);
             json.writeEndObject();
         } catch (IOException e) {

@@ -112,11 +112,13 @@ final class WebSocketConnection implements ByteConnection.Handler {
     }
 
     /** Calls {@link Listener#onInputBuffered}, unless the connection has closed. */
-void reportBufferedInput() {
-if (!isClosed && !isTlsTaskRunning) { listener.onInputBuffered(codec.getBufferedBytes() + (fragments == null ? 0 : 2 * fragments.size())); }
-}
+    void reportBufferedInput() {
+        if (!isClosed && !isTlsTaskRunning) {
+            listener.onInputBuffered(codec.getBufferedBytes() + (fragments == null ? 0 : 2 * fragments.size()));
+        }
+    }
 
-void sendText(byte[] text) {
+    void sendText(byte[] text) {
         moveAppendedFramesToCodec();
         sendMessage(new TextWebSocketFrame(Unpooled.copiedBuffer(text)));
     }

@@ -57,13 +57,13 @@ public final class WebSocketFeedServer {
 
     private static final int PARSED_CHARACTERS_PER_STEP = 8;
 
-private final EventLoop loop;
+    private final EventLoop loop;
     private final Conflator conflator;
     private final int tradingDay;
     private final BooleanSupplier hasFresherSibling;
     private final UpdateJsonEncoder updateEncoder = new UpdateJsonEncoder();
     private final DirectoryJsonEncoder directoryEncoder = new DirectoryJsonEncoder();
-private final EncodingCache encodings;
+    private final EncodingCache encodings;
     private final @Nullable TlsServer tls;
     private final UnauthenticatedConnections<WebSocketConnection> unauthenticated =
             new UnauthenticatedConnections<>(WebSocketConnection::disconnectForRetry);
@@ -175,13 +175,13 @@ private final EncodingCache encodings;
 
         @Override
         public void onText(String text) {
-    SubscriberSession target = session;
-    if (target == null) {
-        onLogin(new FeedRequest(text));
-    } else {
-        target.getRequests().addTask(text.length() * Character.BYTES, () -> runRequest(target, text));
-    }
-}
+            SubscriberSession target = session;
+            if (target == null) {
+                onLogin(new FeedRequest(text));
+            } else {
+                target.getRequests().addTask(text.length() * Character.BYTES, () -> runRequest(target, text));
+            }
+        }
 
         @Override
         public void onPong(long position) {
@@ -255,37 +255,37 @@ private final EncodingCache encodings;
         }
 
         /** Returns the request's cost in steps. */
-private int runRequest(SubscriberSession target, String text) {
-    int stepCount = 1 + text.length() / PARSED_CHARACTERS_PER_STEP;
-    try {
-        FeedRequest request = new FeedRequest(text);
-        switch (request.getText("type")) {
-            case "subscribe" -> onSubscribe(target.getRequests(), request);
-            case "unsubscribe" -> {
-                request.checkFieldNames("symbols");
-                request.getSymbols().forEach(target.getRequests()::unsubscribe);
+        private int runRequest(SubscriberSession target, String text) {
+            int stepCount = 1 + text.length() / PARSED_CHARACTERS_PER_STEP;
+            try {
+                FeedRequest request = new FeedRequest(text);
+                switch (request.getText("type")) {
+                    case "subscribe" -> onSubscribe(target.getRequests(), request);
+                    case "unsubscribe" -> {
+                        request.checkFieldNames("symbols");
+                        request.getSymbols().forEach(target.getRequests()::unsubscribe);
+                    }
+                    case "directory" -> {
+                        request.checkFieldNames("after");
+                        sendDirectoryPage(request.getOptionalSymbol("after"));
+                        stepCount += DirectoryAccess.PAGE_STEP_COUNT;
+                    }
+                    case "probe" -> {
+                        request.checkFieldNames("time_ms");
+                        target.onProbe(request.getProbeTimeNs());
+                        // The first books then have an age as they arrive.
+                        hasProbed = hasProbed || target.trySendConfirmation();
+                    }
+                    default -> connection.disconnect("type must be subscribe, unsubscribe, directory or probe");
+                }
+            } catch (IllegalArgumentException e) {
+                connection.disconnect(String.valueOf(e.getMessage()));
             }
-            case "directory" -> {
-                request.checkFieldNames("after");
-                sendDirectoryPage(request.getOptionalSymbol("after"));
-                stepCount += DirectoryAccess.PAGE_STEP_COUNT;
-            }
-            case "probe" -> {
-                request.checkFieldNames("time_ms");
-                target.onProbe(request.getProbeTimeNs());
-                // The first books then have an age as they arrive.
-                hasProbed = hasProbed || target.trySendConfirmation();
-            }
-            default -> connection.disconnect("type must be subscribe, unsubscribe, directory or probe");
+            connection.reportBufferedInput();
+            return stepCount;
         }
-    } catch (IllegalArgumentException e) {
-        connection.disconnect(String.valueOf(e.getMessage()));
-    }
-    connection.reportBufferedInput();
-    return stepCount;
-}
 
-private void onSubscribe(SubscriptionRequests requests, FeedRequest request) {
+        private void onSubscribe(SubscriptionRequests requests, FeedRequest request) {
             request.checkFieldNames("symbols", "min_sequences", "trading_day");
             Map<Long, Long> minSequences = request.getMinSequences(tradingDay);
             for (long symbol : request.getSymbols()) {
@@ -307,7 +307,9 @@ private void onSubscribe(SubscriptionRequests requests, FeedRequest request) {
         }
 
         private void onLogin(FeedRequest request) {
-if (!request.getText("type").equals("login")) { throw new IllegalArgumentException("type must be login"); }
+            if (!request.getText("type").equals("login")) {
+                throw new IllegalArgumentException("type must be login");
+            }
             request.checkFieldNames("username", "password", "depth", "interval_ms");
             Conflation conflation = request.getConflation();
             if (loop.getCredentialLease().hasExpired()) {

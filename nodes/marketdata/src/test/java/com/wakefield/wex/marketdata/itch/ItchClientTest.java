@@ -36,6 +36,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The library's ITCH client against real publishers, whose event loops run on the test's thread. */
 class ItchClientTest {
@@ -128,6 +130,21 @@ class ItchClientTest {
 
         assertThat(resumed.events).containsExactly("P 50@100000");
         assertThat(replaced.events).containsExactly("reset", "P 100@100000", "P 50@100000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"270107P000", "0107ABCDEF", "T70107P000", "T107ABCDEF"})
+    void shouldFailWithoutAResetIfItsSessionIsOfAnEarlierDay(String session) throws IOException {
+        Recorder recorder = startClient(new ItchOptions(
+                listEndpoints(Service.ITCH),
+                List.of(),
+                TestClusters.ITCH_CREDENTIALS,
+                session.startsWith("T"),
+                session,
+                2));
+
+        assertThatThrownBy(() -> waitUntil(() -> !recorder.events.isEmpty()))
+                .hasMessageContaining("no publisher continues session " + session);
     }
 
     @Test

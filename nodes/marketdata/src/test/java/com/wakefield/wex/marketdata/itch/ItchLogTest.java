@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -90,8 +91,8 @@ class ItchLogTest implements ItchFeed.StorageListener {
             readStoredBlocks(end.blockCount()).forEach(block -> file.write(ByteBuffer.wrap(block), file.getSize()));
         }
 
-        PacketCursor cursor =
-                new EndedSession(earlierDisk, FORMAT, "270108P000", end).tryOpenCursor(log.getReadWorker(), 700);
+        PacketCursor cursor = new EndedSession(earlierDisk, FORMAT, "270108P000", end, Map.of())
+                .tryOpenCursor(log.getReadWorker(), 700);
 
         assertThat(readPackets(cursor, 700, 100)).isEqualTo(end.nextSequence());
         assertThat(disk.getUsedBytes()).isLessThan(earlierDisk.getUsedBytes() / 2);

@@ -10,9 +10,11 @@ import com.wakefield.wex.marketdata.MockPartition;
 import com.wakefield.wex.marketdata.SimulatedFeed;
 import com.wakefield.wex.marketdata.SoupReader;
 import com.wakefield.wex.marketdata.TestClusters;
+import com.wakefield.wex.marketdata.itch.SoupClient;
 import com.wakefield.wex.protocol.history.History;
 import com.wakefield.wex.testsupport.SimulatedNetwork;
 import com.wakefield.wex.transport.Endpoint;
+import com.wakefield.wex.transport.EventLoop;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,6 +96,47 @@ class MoldChannelTest {
         assertThat(messages).isEqualTo(expected);
         assertThat(requestMessages(expected.size() - 9, 3))
                 .isEqualTo(expected.subList(expected.size() - 10, expected.size() - 7));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {RELAY, "publisher-0-0 publisher-0-1"})
+    void shouldAnswerManyReadersAtOnceAfterARestart(String nodes) {
+        feed.tradeFor(100);
+        List.of(nodes.split(" ")).forEach(name -> feed.getProcess(name).crash());
+        feed.tradeFor(500);
+        List.of(nodes.split(" ")).forEach(feed::startNode);
+        feed.runFor(3_000);
+        packets.clear();
+
+        for (int port = 1; port <= 24; port++) {
+            network.deliverDatagram(new Endpoint(READER.host(), port), REQUEST_SERVER, encodeRequest(10 * port, 1));
+        }
+        feed.runFor(50);
+
+        assertThat(packets).filteredOn(packet -> !packet.target().equals(GROUP)).hasSize(24);
+    }
+
+    @Test
+    void shouldReplayMessagesThatTheWindowLacksInAnyOrder() {
+        feed.tradeFor(12_000);
+        List<String> expected = readSession();
+        feed.getProcess(RELAY).crash();
+        EventLoop loop = feed.simulation.startProcess(RELAY).getLoop();
+        Endpoint publisher = feed.getConfig("publisher-0-0").getEndpoint(Service.ITCH);
+        new MoldRequestServer(
+                loop,
+                RELAY,
+                feed.getConfig(RELAY).moldChannels().get(0),
+                new MessageWindow(1),
+                (session, sequence, listener) ->
+                        new SoupClient(loop, publisher, TestClusters.ITCH_CREDENTIALS, session, sequence, listener));
+
+        assertThat(requestMessages(20, 1)).containsExactly(expected.get(19));
+        List<String> messages = new ArrayList<>();
+        while (messages.size() < expected.size()) {
+            messages.addAll(requestMessages(messages.size() + 1, 0xfffe));
+        }
+        assertThat(messages).isEqualTo(expected);
     }
 
     @Test

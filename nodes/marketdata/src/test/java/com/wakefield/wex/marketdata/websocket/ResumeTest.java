@@ -1,12 +1,11 @@
 package com.wakefield.wex.marketdata.websocket;
 
-import com.wakefield.wex.protocol.Symbols;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.client.feed.FeedTransport;
 import com.wakefield.wex.marketdata.SimulatedFeed;
 import com.wakefield.wex.marketdata.TestClusters;
+import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Side;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -44,18 +43,19 @@ class ResumeTest {
     }
 
     @ParameterizedTest
-@ValueSource(ints = {0, 1})
-void shouldRejectAForeignSequenceAlthoughFurtherSequencesAreRequested(int symbolIndex) {
-    String symbol = Symbols.decode(TestClusters.SYMBOLS.get(symbolIndex));
-    browser.sendRequest("{'type':'subscribe','symbols':['ACME'],'min_sequences':{'ACME':6}}");
-    assertThat(readAcmeMessages(2_000)).isEmpty();
+    @ValueSource(ints = {0, 1})
+    void shouldRejectAForeignSequenceAlthoughFurtherSequencesAreRequested(int symbolIndex) {
+        String symbol = Symbols.decode(TestClusters.SYMBOLS.get(symbolIndex));
+        browser.sendRequest("{'type':'subscribe','symbols':['ACME'],'min_sequences':{'ACME':6}}");
+        assertThat(readAcmeMessages(2_000)).isEmpty();
 
-    browser.sendRequest("{'type':'subscribe','symbols':['%s'],'min_sequences':{'%s':6}}".formatted(symbol, symbol));
+        browser.sendRequest("{'type':'subscribe','symbols':['%s'],'min_sequences':{'%s':6}}".formatted(symbol, symbol));
 
-    assertThat(readAcmeMessages(1_500)).hasSize(2).startsWith(REJECTION);
-}
+        assertThat(readAcmeMessages(1_500)).hasSize(2).startsWith(REJECTION);
+    }
 
-@Test void shouldIgnoreTheSequencesOfAnotherDay() {
+    @Test
+    void shouldIgnoreTheSequencesOfAnotherDay() {
         browser.sendRequest(
                 "{'type':'subscribe','symbols':['ACME'],'min_sequences':{'ACME':6},'trading_day':20270107}");
 

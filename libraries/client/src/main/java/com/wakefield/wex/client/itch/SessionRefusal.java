@@ -1,0 +1,31 @@
+package com.wakefield.wex.client.itch;
+
+/**
+ * The causes for which a publisher is certain that it cannot continue a session. Reject code {@code S} also stands for
+ * temporary causes, so these are in the debug packet that follows it, before the name of the current session.
+ */
+public enum SessionRefusal {
+    /** The requested session is of the current day, and the reader's messages are not known to have survived. */
+    REPLACED("the current session is "),
+    /** This says nothing about the reader's messages. */
+    OTHER_DAY("the session is of another day or partition, and not stored here; this day's is ");
+
+    private final String prefix;
+
+    SessionRefusal(String prefix) {
+        this.prefix = prefix;
+    }
+
+    public String formatCause(String currentSession) {
+        return prefix + currentSession;
+    }
+
+    public boolean matches(String cause) {
+        return cause.startsWith(prefix);
+    }
+
+    /** {@code cause} must match. */
+    String parseCurrentSession(String cause) {
+        return cause.substring(prefix.length());
+    }
+}
