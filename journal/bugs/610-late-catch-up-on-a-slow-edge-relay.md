@@ -1,13 +1,13 @@
 # Bug 610: subscribers of a slow edge relay catch up late
 
-Status: open.
+Status: fixed.
 
 **Symptom.** Two runs with 250,000 subscribers on small virtual machines had 499 and, with injected faults, 4,677 violations of `FEED_CATCH_UP`. No book was wrong, or old without a stale mark.
 Of six subscribers that the checker listed, four had started on an edge relay whose host lost 1.6 to 2.0 of its 4 cores on average, and over 3 at times. The unlisted cases were not examined.
 
-**Cause.** A subscriber leaves a silent relay within the second, but stays with one that answers and is late: until it is a second late, and then for a random 0.5 to 4.5 s, which doubles after each attempt.
-Meanwhile its catch-up takes the relay's lag plus up to an interval, although other relays are current. In the simulator, lags of 600, 900 and 1,500 ms gave 714, 1,016 and 1,615 ms.
-Edge relays report their machines' pauses, but only child relays [move for that](../feed-margin.md#a-parent-on-a-slow-machine). Moving all subscribers at once could overload the other relays, and has not been tried at full size.
+**Cause.** A subscriber left a silent relay within the second, but stayed with one that answered late: until it was a second late, and then for a random 0.5 to 4.5 s, which doubled after each attempt, also a successful one.
+Meanwhile its catch-up took the relay's lag plus up to an interval, although other relays were current. In the simulator, lags of 600, 900 and 1,500 ms gave 714, 1,016 and 1,615 ms.
+Edge relays report their machines' pauses, but only child relays [move for that](../feed-margin.md#a-parent-on-a-slow-machine).
 
 **Not explained.** The other two listed subscribers had started on a healthy relay, while their own host lost 1.5 to 2.7 cores. The checker's allowance covers only the time for which their thread left sockets unread.
 
@@ -17,6 +17,9 @@ In the second run, the processes of two relays that lost 1.9 to 2.9 cores at the
 
 A simulation of stalling subscribers found none that stays behind. After each of 232 periods with relays' pauses of up to 1.2 s, some with loss and subscribers' pauses, all were current within 600 ms.
 
-**Workaround.** Give edge relays dedicated cores, or stop a slow one.
+**Fix.** A relay that lags while another of its tier does not [requests the move](../feed-catch-up.md) in its status, and the library then moves within 0.7 s, whatever its earlier attempts.
 
-**Test.** `CatchUpTest.shouldCatchUpWithinASecondWhileOnlyItsOwnRelayLags` is an expected failure. It delays the relay's input, because the simulator charges no CPU time for sending datagrams.
+**Test.** `CatchUpTest.shouldCatchUpWithinASecondWhileOnlyItsOwnRelayLags`, which delays the relay's input, because the simulator charges no CPU time for sending datagrams. `FreshnessTest.shouldLeaveEachOfSeveralLaggingRelaysAsSoon`.
+
+**Cost.** A lagging relay's subscribers reach the others within 0.7 s instead of 4 s, a third of the rate after its death. The fix has not been run with 250,000 subscribers.
+A lag just under a second starts no move, and with the interval still exceeds the second. Released libraries move as before.

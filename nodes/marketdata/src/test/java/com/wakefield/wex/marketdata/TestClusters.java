@@ -48,7 +48,7 @@ public final class TestClusters {
         return createCluster(relaysPerTier, partitionCount, listings);
     }
 
-    static ClusterConfig createCluster(List<Integer> relaysPerTier, int partitionCount, List<Listing> listings) {
+    public static ClusterConfig createCluster(List<Integer> relaysPerTier, int partitionCount, List<Listing> listings) {
         List<NodeConfig> nodes = new ArrayList<>();
         for (NodeConfig node :
                 NodePlanner.planNodes(new NodeCounts(partitionCount, 1, 2, relaysPerTier), List.of("host"), 1_000)) {

@@ -1,5 +1,9 @@
 package com.wakefield.wex.client.feed;
 
+import java.util.HashSet;
+
+import java.util.Set;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -104,7 +108,10 @@ public final class FeedConnector implements AutoCloseable {
     private final Timer attemptTimer;
     private final Timer fastRetryTimer;
     private final Timer silenceTimer;
-    private List<Endpoint> servers;
+    /** The servers that were fresh, but whose books arrived late, when they were last used. A handshake cannot show that. */
+private final Set<Endpoint> serversWithSlowLink = new HashSet<>();
+
+private List<Endpoint> servers;
     private @Nullable Link active;
     private @Nullable Link candidate;
     private PartitionSet usedPartitions = PartitionSet.NONE;
@@ -198,10 +205,10 @@ public final class FeedConnector implements AutoCloseable {
 
     /**
      * Moves from a ready server to that of {@code serverIndex} if it is ready and fresh, and its machine's delay passes
-     * {@code delayFilter}.
-     */
+     * {@code delayFilter}. A server that was left for its slow link is used again only when another fails or lags. */
     public void tryServer(int serverIndex, Predicate<MachineDelay> delayFilter) {
-        if (ready && candidate == null && !servers.get(serverIndex).equals(findServer())) {
+        Endpoint server = servers.get(serverIndex);
+if (ready && candidate == null && !server.equals(findServer()) && (usesFallbackServer() || !serversWithSlowLink.contains(server))) {
             nextServerIndex = serverIndex;
             startOrAbortAttempt();
             requireNonNull(candidate).delayFilter = delayFilter;
@@ -492,9 +499,8 @@ public final class FeedConnector implements AutoCloseable {
             } else if (this == candidate) {
                 connection.disconnect(
                         DisconnectReason.CLOSED, serverReady ? "the server lags" : "the server is not ready");
-            } else if (!wasServerReady || !serverReady) {
-                onStateChange();
-            }
+            } else if (!wasServerReady || !serverReady) { onStateChange(); }
+if (this == active) { moveSchedule.setMoveRequested(serverReady && hasLocalOutage); }
         }
 
         private void decodePartitions(Frame frame, FeedStatusDecoder status) {
@@ -528,7 +534,9 @@ public final class FeedConnector implements AutoCloseable {
             Link previous = active;
             active = this;
             candidate = null;
-            moveSchedule.setLagNs(0);
+serversWithSlowLink.remove(server);
+if (previous != null && ready && moveSchedule.isLagging() && previous.isFresh()) { serversWithSlowLink.add(previous.server); }
+moveSchedule.setLagNs(0);
             setReadEnabled(readEnabled);
             handler.onActivate(connection);
             if (previous != null) {

@@ -1,5 +1,7 @@
 package com.wakefield.wex.client.feed;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.transport.EventLoop;
@@ -8,6 +10,7 @@ import com.wakefield.wex.transport.Timer;
 /**
  * Decides when the reader of a lagging server looks for a fresher one. The delays are random, so that the server sheds
  * its readers gradually, and the rest stay once it has recovered. They double while the moves do not help.
+ * A server that knows of a fresher one requests the move, which then starts within the catch-up limit.
  */
 public final class MoveSchedule {
     /** The catch-up limit. A server that is further behind is lagging. */
@@ -16,8 +19,10 @@ public final class MoveSchedule {
     /** A server stops lagging only below this, and a reader moves only to such a server. */
     public static final long RECOVERY_LAG_NS = MAX_LAG_NS / 2;
 
-    /** Thousands of subscribers move within this time, at about 18 packets each. */
-    public static final long SUBSCRIBER_SPREAD_NS = SECONDS.toNanos(4);
+    /** Requested moves start within this time, which leaves the rest of the catch-up limit for the new connection. */
+public static final long REQUESTED_SPREAD_NS = MILLISECONDS.toNanos(700);
+/** Every server may lag, and then each attempt of thousands of subscribers wastes about 18 packets. */
+private static final long SUBSCRIBER_SPREAD_NS = SECONDS.toNanos(4);
 
     private static final int MAX_DOUBLING_COUNT = 3;
 
@@ -28,6 +33,7 @@ public final class MoveSchedule {
     private final long spreadNs;
     private final Timer attemptTimer;
     private boolean lagging;
+private boolean isMoveRequested;
     private int doublingCount;
     private long resetTimeNs;
 
@@ -50,14 +56,22 @@ public final class MoveSchedule {
         return lagging;
     }
 
-    void setLagNs(long lagNs) {
-        lagging = isLagging(lagNs, lagging);
-        if (!lagging) {
-            attemptTimer.cancel();
-        } else if (!attemptTimer.isScheduled()) {
+    void setMoveRequested(boolean requested) {
+    if (requested != isMoveRequested) {
+        isMoveRequested = requested;
+        doublingCount = 0;
+        attemptTimer.cancel();
+        updateTimer();
+    }
+}
+
+void setLagNs(long lagNs) { lagging = isLagging(lagNs, lagging); updateTimer(); }
+
+private void updateTimer() {
+if (!lagging && !isMoveRequested) { attemptTimer.cancel(); } else if (!attemptTimer.isScheduled()) {
             doublingCount = loop.getNowNs() < resetTimeNs ? doublingCount : 0;
             // The minimum lets a reader work off the backlog of a pause.
-            attemptTimer.schedule(RECOVERY_LAG_NS + loop.getRandom().nextLong(spreadNs << doublingCount));
+            attemptTimer.schedule(isMoveRequested ? loop.getRandom().nextLong(REQUESTED_SPREAD_NS << doublingCount) : RECOVERY_LAG_NS + loop.getRandom().nextLong(spreadNs << doublingCount));
         }
     }
 }

@@ -79,7 +79,7 @@ public final class CreditWindow {
     }
 
     public boolean isPingDue() {
-        if (activePacer != null && sentPosition > pingPosition && activePacer.isPingDue(lastPingNs)) {
+        if (activePacer != null && sentPosition > pingPosition && (activePacer.isPingDue(lastPingNs) || (pingPosition == acknowledgedPosition && activePacer.limitsLongPass()))) {
             return true;
         }
         return sentPosition - pingPosition
@@ -115,7 +115,10 @@ public final class CreditWindow {
         }
     }
 
-    boolean isPaced() {
+    /** Sets how many subscriptions the present round has not reached. */
+void setUnvisitedCount(int count) { if (pacer != null) { pacer.setUnvisitedCount(count); } }
+
+boolean isPaced() {
         return activePacer != null;
     }
 

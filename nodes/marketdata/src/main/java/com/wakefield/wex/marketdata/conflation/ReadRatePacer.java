@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * Sends to a slow reader at its measured rate, and so keeps its backlog short with a few pongs a second. A window of
  * the same size would need a pong for each round. It estimates the unread bytes between two pongs, and each pong
  * corrects that. While the pongs show no backlog, it sends faster than measured, by a margin that doubles.
+ *
+ * <p>The measured rate is only what was sent, which can be far below the reader's. So while a pass over the books would take long, each round has a ping, and a prompt pong doubles the whole rate. See journal/feed-catch-up.md.
  */
 final class ReadRatePacer {
     private static final long PING_INTERVAL_NS = MILLISECONDS.toNanos(250);
@@ -20,7 +22,10 @@ final class ReadRatePacer {
     /** A reader at its limit needs a round's duration for a round's updates, and this for jitter. */
     private static final long ROUND_SLACK_NS = MILLISECONDS.toNanos(10);
 
-    private static final double MIN_MARGIN = 0.01;
+    /** A longer pass endangers the catch-up limit more than the one round of backlog that a doubled rate can cause. */
+private static final long MAX_PASS_DURATION_NS = MILLISECONDS.toNanos(400);
+
+private static final double MIN_MARGIN = 0.01;
     private static final double MAX_MARGIN = 4;
 
     /** A round may always send a few books. */
@@ -38,6 +43,8 @@ final class ReadRatePacer {
     private double unreadBytes;
     private long estimateNs;
     private boolean hasRate;
+private int lastBookLength;
+private int unvisitedCount;
 
     /** {@code roundTripNs} is that of the address challenge. */
     ReadRatePacer(int intervalMs, long roundTripNs) {
@@ -66,8 +73,18 @@ final class ReadRatePacer {
     }
 
     void consumeCredit(int length) {
-        unreadBytes += length;
-    }
+        unreadBytes += length; lastBookLength = length; }
+
+void setUnvisitedCount(int count) { unvisitedCount = count; }
+
+/** Returns whether the pacer withholds books, and may do so for long. */
+boolean limitsLongPass() {
+    return !hasCredit() && isPassLong();
+}
+
+private boolean isPassLong() {
+    return (double) unvisitedCount * lastBookLength > bytesPerNs * MAX_PASS_DURATION_NS;
+}
 
     boolean isPingDue(long lastPingNs) {
         return estimateNs - lastPingNs >= PING_INTERVAL_NS;
@@ -83,7 +100,10 @@ final class ReadRatePacer {
         minRoundTripNs = Math.min(minRoundTripNs, roundTripNs);
         boolean hasBacklog = roundTripNs > getBacklogRoundTripNs();
         margin = hasBacklog ? 0 : Math.min(MAX_MARGIN, Math.max(MIN_MARGIN, 2 * margin));
-        hasRate = elapsedNs <= MAX_SAMPLE_DURATION_NS;
+        if (isPassLong() && !hasBacklog && roundTripNs - minRoundTripNs < BACKLOG_DELAY_NS) {
+    margin = Math.min(MAX_MARGIN, 1 + margin);
+}
+hasRate = elapsedNs <= MAX_SAMPLE_DURATION_NS;
         if (hasRate) {
             double decay = StrictMath.exp(-elapsedNs / DECAY_TIME_NS);
             decayedBytes = decayedBytes * decay + readBytes;

@@ -333,7 +333,9 @@ public final class SubscriberSession {
             sendChangedBooks();
         }
         echo.continuePass(sourceConfirmedNs, unvisitedCount - roundRemainingCount);
-        if (window.isWaitingForPacer()) {
+window.setUnvisitedCount(imageScanDue ? subscriptions.getRowCount() : roundRemainingCount);
+if (window.isWaitingForPacer()) {
+if (hasSentBook) { sendPingIfDue(); }
             conflator.getScheduler().scheduleRounds();
         }
         // Without a book, the confirmation waits for the heartbeat's packet.

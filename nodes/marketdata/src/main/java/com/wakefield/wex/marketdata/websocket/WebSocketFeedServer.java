@@ -350,7 +350,7 @@ public final class WebSocketFeedServer {
             if (!hasFresherSibling.getAsBoolean()) {
                 moveTimeNs = Long.MAX_VALUE;
             } else if (moveTimeNs == Long.MAX_VALUE) {
-                moveTimeNs = loop.getNowNs() + loop.getRandom().nextLong(MoveSchedule.SUBSCRIBER_SPREAD_NS);
+                moveTimeNs = loop.getNowNs() + loop.getRandom().nextLong(MoveSchedule.REQUESTED_SPREAD_NS);
             }
             sendMoveIfNeeded();
         }

@@ -132,7 +132,7 @@ class CatchUpTest {
 
     /** The relay's input is delayed in steps that cause no silence, like that of a relay that is short of CPU time. */
     @Test
-    @ExpectedFailure(bug = 610, message = "the catch-up time in ms")
+    
     void shouldCatchUpWithinASecondWhileOnlyItsOwnRelayLags() {
         List<SimulatedLink> links = Stream.of("relay-2-0", "relay-2-1")
                 .map(parent -> feed.simulation.getNetwork().getLink(parent, "relay-3-0"))

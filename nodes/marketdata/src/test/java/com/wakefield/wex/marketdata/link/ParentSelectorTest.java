@@ -1,5 +1,7 @@
 package com.wakefield.wex.marketdata.link;
 
+import com.wakefield.wex.testsupport.SimulatedLink;
+
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -37,8 +39,24 @@ class ParentSelectorTest {
         feed.waitUntil(subscriber::isCurrent);
     }
 
-    @Test
-    void shouldStayIfEveryParentIsSlow() {
+    /** Like a link that is short of capacity, this one is slow only while it carries the books. */
+@Test
+void shouldNotReturnOverASlowLinkUntilTheOtherParentFails() {
+    SimulatedLink link = feed.simulation.getNetwork().getLink("publisher-0-0", "relay-1-0");
+    for (int delayMs = 0; delayMs < 5_000 && findParent("relay-1-0").equals("publisher-0-0"); delayMs += 25) {
+        link.setFixedDelayNs(MILLISECONDS.toNanos(delayMs));
+        feed.tradeFor(50);
+    }
+    link.reset();
+
+    assertThat(recordParents("relay-1-0", 30)).containsExactly("publisher-0-1");
+
+    feed.getProcess("publisher-0-1").crash();
+    feed.runFor(1_000);
+    assertThat(findParent("relay-1-0")).isEqualTo("publisher-0-0");
+}
+
+@Test void shouldStayIfEveryParentIsSlow() {
         startPauses("relay-1-0");
         startPauses("relay-1-1");
 

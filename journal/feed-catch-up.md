@@ -1,0 +1,33 @@
+# Leaving a late upstream, and ending the pacing
+
+Three causes kept subscribers late after the load had eased: bugs [610](bugs/610-late-catch-up-on-a-slow-edge-relay.md), [784](bugs/784-pacer-delays-catch-up.md) and [785](bugs/785-relay-returns-over-a-slow-link.md).
+Only the chosen options were built. The others were rejected by reasoning, and nothing here was run with 250,000 subscribers.
+
+## When to leave
+
+A reader sees its own books' age, but learns another server's only by a connection. So its delay had to suit the case in which every relay lags, and every attempt is wasted.
+
+| Option | Result |
+|---|---|
+| A short delay for every reader of a lagging relay | When a publisher lags, all subscribers would connect at once to relays that are already late |
+| A random age limit per reader, from 0.5 to 1 s | The same, and sooner. A slow reader's own queue also reaches that age |
+| **The relay compares itself with its siblings, and requests the move** | Chosen. It did that for WebSocket clients already, and `FeedStatus` had the flag. One connection per check replaces thousands |
+
+The relay starts to compare at 0.5 s, four times a second, and requests the move at 1 s. The readers then spread over 0.7 s. Without a request, as for a reader's own slow link, the long delays remain.
+
+## Whether to return
+
+A link that lacks capacity has a fast handshake. Only carrying the books measures it.
+
+| Option | Result |
+|---|---|
+| A growing delay before the return | Each return still makes the books late for seconds |
+| A trial subscription beside the working one | It would measure the link without harm, but needs a second copy of every book, and doubles the relay's input |
+| **Keep the last measured result** | Chosen. It only blocks moves for balance, so a relay is never left without a parent |
+
+## The pacer
+
+The pacer's rate is a lower bound of the reader's, since a reader cannot acknowledge more than it is sent. Faster probing had been [rejected](fan-out-at-full-size.md), because one round of backlog is much for a reader whose ten books take 200 ms.
+For a reader whose books take a second or more at the measured rate, it is little. So only a pass above 400 ms probes fast, and only after a pong within 50 ms of the fastest: the reader then needed under half a round.
+
+Not starting the pacer while the window has credit was the other option. But a longer round trip uses up the window too.
