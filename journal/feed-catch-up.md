@@ -31,3 +31,15 @@ The pacer's rate is a lower bound of the reader's, since a reader cannot acknowl
 For a reader whose books take a second or more at the measured rate, it is little. So only a pass above 400 ms probes fast, and only after a pong within 50 ms of the fastest: the reader then needed under half a round.
 
 Not starting the pacer while the window has credit was the other option. But a longer round trip uses up the window too.
+
+## Results
+
+Single runs of the real programs on three shared CPUs. The figures before the fixes are those of the bugs' reports.
+
+| Case | Before | After |
+|---|---|---|
+| 20 subscribers of a relay whose input is 2 s late: the last is current after the load | 3.3 s | 0.1 s |
+| Three such lags in a minute: the last leaves after its books are stale | 4.5, 8.6, 16.5 s | 0.7, 0.7, 0.7 s |
+| A publisher's link at half the needed capacity: seconds of 45 that are over 1 s late | 29 to 31 | 0 |
+| 100 books as datagrams, after a starved relay | 1.9 to 2.2 s | 0.58 to 0.68 s |
+| The same, after 160 ms more round trip | 1.0 to 2.0 s | 0.51 to 0.60 s |

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** A message was parsed, and a page encoded anew, inside the read handler. One iteration of the event loop therefore did the work of every ready connection, and the only limit was per connection.
 
-**Fix.** Every WebSocket message after the login, and every binary directory request, is a task in the accounts' round robin, charged by its length or as a page. Waiting messages count against the input quota. A symbol's JSON is encoded once per directory.
+**Fix.** Every WebSocket message after the login, and every binary directory request, is a task in the accounts' round robin, charged by its length or as a page. Waiting messages count against the input quota. A symbol's JSON is encoded once per directory. In the same two reads, the other subscriber was 0.17 and 0.37 s late at most.
 
 **Test.** `SymbolDirectoryFeedTest.shouldSpreadTheWebSocketRequestsOfManyConnectionsOverIterations`.
 
