@@ -101,7 +101,7 @@ final class BinaryFeedServer implements Acceptor {
     private final FeedPongDecoder pongDecoder = new FeedPongDecoder();
     private final BookAgeProbeDecoder probeDecoder = new BookAgeProbeDecoder();
     private int firstCheckedIndex;
-private boolean hasFresherSibling;
+    private boolean hasFresherSibling;
     private Readiness readiness = Readiness.STARTING;
     private @Nullable Readiness directReadiness;
     private Set<String> childRelayNames = Set.of();
@@ -157,11 +157,14 @@ private boolean hasFresherSibling;
     }
 
     /** While this relay lags and another does not, its status tells the clients to move. */
-void setHasFresherSibling(boolean newValue) {
-    if (hasFresherSibling != newValue) { hasFresherSibling = newValue; clients.forEach(Client::sendStatus); }
-}
+    void setHasFresherSibling(boolean newValue) {
+        if (hasFresherSibling != newValue) {
+            hasFresherSibling = newValue;
+            clients.forEach(Client::sendStatus);
+        }
+    }
 
-/** Replaces the feed accounts, and disconnects the subscribers whose account is not among them. */
+    /** Replaces the feed accounts, and disconnects the subscribers whose account is not among them. */
     void setAccounts(List<Account> accounts) {
         accountsByUsername.clear();
         accounts.forEach(account -> accountsByUsername.put(account.credentials().username(), account));
@@ -416,7 +419,12 @@ void setHasFresherSibling(boolean newValue) {
                             ? directReadiness
                             : readiness;
             DirectBuffer status = reportedReadiness.encodeStatus(
-                    tradingDay, usedPartitions, conflator.getLagMs(), hasFresherSibling, healthMeter, connection.getProtocolVersion());
+                    tradingDay,
+                    usedPartitions,
+                    conflator.getLagMs(),
+                    hasFresherSibling,
+                    healthMeter,
+                    connection.getProtocolVersion());
             connection.appendFrames(status, 0, status.capacity());
             postponeHeartbeat();
         }

@@ -119,19 +119,23 @@ class FreshnessTest {
     }
 
     @Test
-void shouldLeaveEachOfSeveralLaggingRelaysAsSoon() {
-    List<VerifyingSubscriber> subscribers = Stream.generate(() -> feed.subscribeToAll(0, 1, 100)).limit(20).toList();
+    void shouldLeaveEachOfSeveralLaggingRelaysAsSoon() {
+        List<VerifyingSubscriber> subscribers =
+                Stream.generate(() -> feed.subscribeToAll(0, 1, 100)).limit(20).toList();
 
-    for (String relay : List.of("relay-1-0", "relay-1-1", "relay-1-0")) {
-        tradeWithRisingDelay(3_100, delayMs -> delayPublishers(relay, delayMs));
+        for (String relay : List.of("relay-1-0", "relay-1-1", "relay-1-0")) {
+            tradeWithRisingDelay(3_100, delayMs -> delayPublishers(relay, delayMs));
 
-        assertThat(subscribers).noneMatch(subscriber -> subscriber.client.findServer().host().equals(relay));
-        delayPublishers(relay, 0);
-        feed.runFor(4_000);
+            assertThat(subscribers)
+                    .noneMatch(
+                            subscriber -> subscriber.client.findServer().host().equals(relay));
+            delayPublishers(relay, 0);
+            feed.runFor(4_000);
+        }
     }
-}
 
-@Test void shouldMoveFromARelayWhoseLinkIsSlow() {
+    @Test
+    void shouldMoveFromARelayWhoseLinkIsSlow() {
         VerifyingSubscriber subscriber = feed.subscribeToAll(0, 1, 100);
 
         tradeWithRisingDelay(8_000, delayMs -> setDelay("relay-1-0", "subscriber", delayMs));

@@ -1,9 +1,5 @@
 package com.wakefield.wex.client.feed;
 
-import java.util.HashSet;
-
-import java.util.Set;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -24,7 +20,9 @@ import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -108,10 +106,13 @@ public final class FeedConnector implements AutoCloseable {
     private final Timer attemptTimer;
     private final Timer fastRetryTimer;
     private final Timer silenceTimer;
-    /** The servers that were fresh, but whose books arrived late, when they were last used. A handshake cannot show that. */
-private final Set<Endpoint> serversWithSlowLink = new HashSet<>();
+    /**
+     * The servers that were fresh, but whose books arrived late, when they were last used. A handshake cannot show
+     * that.
+     */
+    private final Set<Endpoint> serversWithSlowLink = new HashSet<>();
 
-private List<Endpoint> servers;
+    private List<Endpoint> servers;
     private @Nullable Link active;
     private @Nullable Link candidate;
     private PartitionSet usedPartitions = PartitionSet.NONE;
@@ -205,10 +206,14 @@ private List<Endpoint> servers;
 
     /**
      * Moves from a ready server to that of {@code serverIndex} if it is ready and fresh, and its machine's delay passes
-     * {@code delayFilter}. A server that was left for its slow link is used again only when another fails or lags. */
+     * {@code delayFilter}. A server that was left for its slow link is used again only when another fails or lags.
+     */
     public void tryServer(int serverIndex, Predicate<MachineDelay> delayFilter) {
         Endpoint server = servers.get(serverIndex);
-if (ready && candidate == null && !server.equals(findServer()) && (usesFallbackServer() || !serversWithSlowLink.contains(server))) {
+        if (ready
+                && candidate == null
+                && !server.equals(findServer())
+                && (usesFallbackServer() || !serversWithSlowLink.contains(server))) {
             nextServerIndex = serverIndex;
             startOrAbortAttempt();
             requireNonNull(candidate).delayFilter = delayFilter;
@@ -499,8 +504,12 @@ if (ready && candidate == null && !server.equals(findServer()) && (usesFallbackS
             } else if (this == candidate) {
                 connection.disconnect(
                         DisconnectReason.CLOSED, serverReady ? "the server lags" : "the server is not ready");
-            } else if (!wasServerReady || !serverReady) { onStateChange(); }
-if (this == active) { moveSchedule.setMoveRequested(serverReady && hasLocalOutage); }
+            } else if (!wasServerReady || !serverReady) {
+                onStateChange();
+            }
+            if (this == active) {
+                moveSchedule.setMoveRequested(serverReady && hasLocalOutage);
+            }
         }
 
         private void decodePartitions(Frame frame, FeedStatusDecoder status) {
@@ -534,9 +543,11 @@ if (this == active) { moveSchedule.setMoveRequested(serverReady && hasLocalOutag
             Link previous = active;
             active = this;
             candidate = null;
-serversWithSlowLink.remove(server);
-if (previous != null && ready && moveSchedule.isLagging() && previous.isFresh()) { serversWithSlowLink.add(previous.server); }
-moveSchedule.setLagNs(0);
+            serversWithSlowLink.remove(server);
+            if (previous != null && ready && moveSchedule.isLagging() && previous.isFresh()) {
+                serversWithSlowLink.add(previous.server);
+            }
+            moveSchedule.setLagNs(0);
             setReadEnabled(readEnabled);
             handler.onActivate(connection);
             if (previous != null) {

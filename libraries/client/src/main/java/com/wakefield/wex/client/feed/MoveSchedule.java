@@ -1,7 +1,6 @@
 package com.wakefield.wex.client.feed;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.transport.EventLoop;
@@ -9,8 +8,8 @@ import com.wakefield.wex.transport.Timer;
 
 /**
  * Decides when the reader of a lagging server looks for a fresher one. The delays are random, so that the server sheds
- * its readers gradually, and the rest stay once it has recovered. They double while the moves do not help.
- * A server that knows of a fresher one requests the move, which then starts within the catch-up limit.
+ * its readers gradually, and the rest stay once it has recovered. They double while the moves do not help. A server
+ * that knows of a fresher one requests the move, which then starts within the catch-up limit.
  */
 public final class MoveSchedule {
     /** The catch-up limit. A server that is further behind is lagging. */
@@ -20,9 +19,9 @@ public final class MoveSchedule {
     public static final long RECOVERY_LAG_NS = MAX_LAG_NS / 2;
 
     /** Requested moves start within this time, which leaves the rest of the catch-up limit for the new connection. */
-public static final long REQUESTED_SPREAD_NS = MILLISECONDS.toNanos(700);
-/** Every server may lag, and then each attempt of thousands of subscribers wastes about 18 packets. */
-private static final long SUBSCRIBER_SPREAD_NS = SECONDS.toNanos(4);
+    public static final long REQUESTED_SPREAD_NS = MILLISECONDS.toNanos(700);
+    /** Every server may lag, and then each attempt of thousands of subscribers wastes about 18 packets. */
+    private static final long SUBSCRIBER_SPREAD_NS = SECONDS.toNanos(4);
 
     private static final int MAX_DOUBLING_COUNT = 3;
 
@@ -33,7 +32,7 @@ private static final long SUBSCRIBER_SPREAD_NS = SECONDS.toNanos(4);
     private final long spreadNs;
     private final Timer attemptTimer;
     private boolean lagging;
-private boolean isMoveRequested;
+    private boolean isMoveRequested;
     private int doublingCount;
     private long resetTimeNs;
 
@@ -57,21 +56,29 @@ private boolean isMoveRequested;
     }
 
     void setMoveRequested(boolean requested) {
-    if (requested != isMoveRequested) {
-        isMoveRequested = requested;
-        doublingCount = 0;
-        attemptTimer.cancel();
+        if (requested != isMoveRequested) {
+            isMoveRequested = requested;
+            doublingCount = 0;
+            attemptTimer.cancel();
+            updateTimer();
+        }
+    }
+
+    void setLagNs(long lagNs) {
+        lagging = isLagging(lagNs, lagging);
         updateTimer();
     }
-}
 
-void setLagNs(long lagNs) { lagging = isLagging(lagNs, lagging); updateTimer(); }
-
-private void updateTimer() {
-if (!lagging && !isMoveRequested) { attemptTimer.cancel(); } else if (!attemptTimer.isScheduled()) {
+    private void updateTimer() {
+        if (!lagging && !isMoveRequested) {
+            attemptTimer.cancel();
+        } else if (!attemptTimer.isScheduled()) {
             doublingCount = loop.getNowNs() < resetTimeNs ? doublingCount : 0;
             // The minimum lets a reader work off the backlog of a pause.
-            attemptTimer.schedule(isMoveRequested ? loop.getRandom().nextLong(REQUESTED_SPREAD_NS << doublingCount) : RECOVERY_LAG_NS + loop.getRandom().nextLong(spreadNs << doublingCount));
+            attemptTimer.schedule(
+                    isMoveRequested
+                            ? loop.getRandom().nextLong(REQUESTED_SPREAD_NS << doublingCount)
+                            : RECOVERY_LAG_NS + loop.getRandom().nextLong(spreadNs << doublingCount));
         }
     }
 }

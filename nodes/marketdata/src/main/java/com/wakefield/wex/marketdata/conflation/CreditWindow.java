@@ -79,7 +79,10 @@ public final class CreditWindow {
     }
 
     public boolean isPingDue() {
-        if (activePacer != null && sentPosition > pingPosition && (activePacer.isPingDue(lastPingNs) || (pingPosition == acknowledgedPosition && activePacer.limitsLongPass()))) {
+        if (activePacer != null
+                && sentPosition > pingPosition
+                && (activePacer.isPingDue(lastPingNs)
+                        || (pingPosition == acknowledgedPosition && activePacer.limitsLongPass()))) {
             return true;
         }
         return sentPosition - pingPosition
@@ -116,9 +119,13 @@ public final class CreditWindow {
     }
 
     /** Sets how many subscriptions the present round has not reached. */
-void setUnvisitedCount(int count) { if (pacer != null) { pacer.setUnvisitedCount(count); } }
+    void setUnvisitedCount(int count) {
+        if (pacer != null) {
+            pacer.setUnvisitedCount(count);
+        }
+    }
 
-boolean isPaced() {
+    boolean isPaced() {
         return activePacer != null;
     }
 

@@ -7,7 +7,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * the same size would need a pong for each round. It estimates the unread bytes between two pongs, and each pong
  * corrects that. While the pongs show no backlog, it sends faster than measured, by a margin that doubles.
  *
- * <p>The measured rate is only what was sent, which can be far below the reader's. So while a pass over the books would take long, each round has a ping, and a prompt pong doubles the whole rate. See journal/feed-catch-up.md.
+ * <p>The measured rate is only what was sent, which can be far below the reader's. So while a pass over the books would
+ * take long, each round has a ping, and a prompt pong doubles the whole rate. See journal/feed-catch-up.md.
  */
 final class ReadRatePacer {
     private static final long PING_INTERVAL_NS = MILLISECONDS.toNanos(250);
@@ -23,9 +24,9 @@ final class ReadRatePacer {
     private static final long ROUND_SLACK_NS = MILLISECONDS.toNanos(10);
 
     /** A longer pass endangers the catch-up limit more than the one round of backlog that a doubled rate can cause. */
-private static final long MAX_PASS_DURATION_NS = MILLISECONDS.toNanos(400);
+    private static final long MAX_PASS_DURATION_NS = MILLISECONDS.toNanos(400);
 
-private static final double MIN_MARGIN = 0.01;
+    private static final double MIN_MARGIN = 0.01;
     private static final double MAX_MARGIN = 4;
 
     /** A round may always send a few books. */
@@ -43,8 +44,8 @@ private static final double MIN_MARGIN = 0.01;
     private double unreadBytes;
     private long estimateNs;
     private boolean hasRate;
-private int lastBookLength;
-private int unvisitedCount;
+    private int lastBookLength;
+    private int unvisitedCount;
 
     /** {@code roundTripNs} is that of the address challenge. */
     ReadRatePacer(int intervalMs, long roundTripNs) {
@@ -73,18 +74,22 @@ private int unvisitedCount;
     }
 
     void consumeCredit(int length) {
-        unreadBytes += length; lastBookLength = length; }
+        unreadBytes += length;
+        lastBookLength = length;
+    }
 
-void setUnvisitedCount(int count) { unvisitedCount = count; }
+    void setUnvisitedCount(int count) {
+        unvisitedCount = count;
+    }
 
-/** Returns whether the pacer withholds books, and may do so for long. */
-boolean limitsLongPass() {
-    return !hasCredit() && isPassLong();
-}
+    /** Returns whether the pacer withholds books, and may do so for long. */
+    boolean limitsLongPass() {
+        return !hasCredit() && isPassLong();
+    }
 
-private boolean isPassLong() {
-    return (double) unvisitedCount * lastBookLength > bytesPerNs * MAX_PASS_DURATION_NS;
-}
+    private boolean isPassLong() {
+        return (double) unvisitedCount * lastBookLength > bytesPerNs * MAX_PASS_DURATION_NS;
+    }
 
     boolean isPingDue(long lastPingNs) {
         return estimateNs - lastPingNs >= PING_INTERVAL_NS;
@@ -101,9 +106,9 @@ private boolean isPassLong() {
         boolean hasBacklog = roundTripNs > getBacklogRoundTripNs();
         margin = hasBacklog ? 0 : Math.min(MAX_MARGIN, Math.max(MIN_MARGIN, 2 * margin));
         if (isPassLong() && !hasBacklog && roundTripNs - minRoundTripNs < BACKLOG_DELAY_NS) {
-    margin = Math.min(MAX_MARGIN, 1 + margin);
-}
-hasRate = elapsedNs <= MAX_SAMPLE_DURATION_NS;
+            margin = Math.min(MAX_MARGIN, 1 + margin);
+        }
+        hasRate = elapsedNs <= MAX_SAMPLE_DURATION_NS;
         if (hasRate) {
             double decay = StrictMath.exp(-elapsedNs / DECAY_TIME_NS);
             decayedBytes = decayedBytes * decay + readBytes;

@@ -52,7 +52,12 @@ public record Readiness(PartitionSet missingPartitions, PartitionSet siblingMiss
 
     /** Returns the {@code FeedStatus} frame for a client of {@code usedPartitions}. */
     public DirectBuffer encodeStatus(
-            int tradingDay, PartitionSet usedPartitions, int lagMs, boolean hasFresherSibling, HealthMeter health, int protocolVersion) {
+            int tradingDay,
+            PartitionSet usedPartitions,
+            int lagMs,
+            boolean hasFresherSibling,
+            HealthMeter health,
+            int protocolVersion) {
         byte[] missingBitmap = missingPartitions.encode();
         byte[] usedBitmap = usedPartitions.encode();
         // A client of an earlier version than the bitmaps ignores them and their length.

@@ -333,9 +333,11 @@ public final class SubscriberSession {
             sendChangedBooks();
         }
         echo.continuePass(sourceConfirmedNs, unvisitedCount - roundRemainingCount);
-window.setUnvisitedCount(imageScanDue ? subscriptions.getRowCount() : roundRemainingCount);
-if (window.isWaitingForPacer()) {
-if (hasSentBook) { sendPingIfDue(); }
+        window.setUnvisitedCount(imageScanDue ? subscriptions.getRowCount() : roundRemainingCount);
+        if (window.isWaitingForPacer()) {
+            if (hasSentBook) {
+                sendPingIfDue();
+            }
             conflator.getScheduler().scheduleRounds();
         }
         // Without a book, the confirmation waits for the heartbeat's packet.

@@ -8,7 +8,6 @@ import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.marketdata.SimulatedFeed;
 import com.wakefield.wex.marketdata.TestClusters;
 import com.wakefield.wex.marketdata.VerifyingSubscriber;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedLink;
 import java.util.List;
 import java.util.Map;
@@ -132,7 +131,6 @@ class CatchUpTest {
 
     /** The relay's input is delayed in steps that cause no silence, like that of a relay that is short of CPU time. */
     @Test
-    
     void shouldCatchUpWithinASecondWhileOnlyItsOwnRelayLags() {
         List<SimulatedLink> links = Stream.of("relay-2-0", "relay-2-1")
                 .map(parent -> feed.simulation.getNetwork().getLink(parent, "relay-3-0"))

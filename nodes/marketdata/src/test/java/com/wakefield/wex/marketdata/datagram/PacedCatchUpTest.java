@@ -1,40 +1,28 @@
 package com.wakefield.wex.marketdata.datagram;
 
-import com.wakefield.wex.protocol.codec.Side;
-
-import com.wakefield.wex.protocol.Symbols;
-
-import com.wakefield.wex.config.market.Listings;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.market.Listing;
-
-import com.wakefield.wex.marketdata.VerifyingSubscriber;
-
-import com.wakefield.wex.marketdata.TestClusters;
-
+import com.wakefield.wex.config.market.Listings;
 import com.wakefield.wex.marketdata.MockPartition;
-
 import com.wakefield.wex.marketdata.SimulatedFeed;
-
+import com.wakefield.wex.marketdata.TestClusters;
+import com.wakefield.wex.marketdata.VerifyingSubscriber;
+import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.testsupport.SimulatedLink;
-
-import org.junit.jupiter.params.provider.ValueSource;
-
-import org.junit.jupiter.params.ParameterizedTest;
-
-import org.junit.jupiter.api.AutoClose;
-
 import java.util.List;
-
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PacedCatchUpTest {
     private static final List<Listing> LISTINGS = Listings.assignPartitions(Listings.generate(100), 1);
 
     @AutoClose
-    private final SimulatedFeed feed = new SimulatedFeed(1, new MockPartition(LISTINGS), TestClusters.createCluster(List.of(1), 1, LISTINGS));
+    private final SimulatedFeed feed =
+            new SimulatedFeed(1, new MockPartition(LISTINGS), TestClusters.createCluster(List.of(1), 1, LISTINGS));
 
     @ParameterizedTest
     @ValueSource(ints = {40, 41, 42, 43, 44})
@@ -66,6 +54,8 @@ class PacedCatchUpTest {
     }
 
     private void enterOrders(int symbolCount, Side side, int price) {
-        LISTINGS.stream().limit(symbolCount).forEach(listing -> feed.partition.enterOrder(Symbols.encode(listing.symbol()), side, 137, price));
+        LISTINGS.stream()
+                .limit(symbolCount)
+                .forEach(listing -> feed.partition.enterOrder(Symbols.encode(listing.symbol()), side, 137, price));
     }
 }

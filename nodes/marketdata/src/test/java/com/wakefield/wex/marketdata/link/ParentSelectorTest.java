@@ -1,13 +1,12 @@
 package com.wakefield.wex.marketdata.link;
 
-import com.wakefield.wex.testsupport.SimulatedLink;
-
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.marketdata.SimulatedFeed;
 import com.wakefield.wex.marketdata.VerifyingSubscriber;
 import com.wakefield.wex.testsupport.RecordedMetrics;
+import com.wakefield.wex.testsupport.SimulatedLink;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -40,23 +39,24 @@ class ParentSelectorTest {
     }
 
     /** Like a link that is short of capacity, this one is slow only while it carries the books. */
-@Test
-void shouldNotReturnOverASlowLinkUntilTheOtherParentFails() {
-    SimulatedLink link = feed.simulation.getNetwork().getLink("publisher-0-0", "relay-1-0");
-    for (int delayMs = 0; delayMs < 5_000 && findParent("relay-1-0").equals("publisher-0-0"); delayMs += 25) {
-        link.setFixedDelayNs(MILLISECONDS.toNanos(delayMs));
-        feed.tradeFor(50);
+    @Test
+    void shouldNotReturnOverASlowLinkUntilTheOtherParentFails() {
+        SimulatedLink link = feed.simulation.getNetwork().getLink("publisher-0-0", "relay-1-0");
+        for (int delayMs = 0; delayMs < 5_000 && findParent("relay-1-0").equals("publisher-0-0"); delayMs += 25) {
+            link.setFixedDelayNs(MILLISECONDS.toNanos(delayMs));
+            feed.tradeFor(50);
+        }
+        link.reset();
+
+        assertThat(recordParents("relay-1-0", 30)).containsExactly("publisher-0-1");
+
+        feed.getProcess("publisher-0-1").crash();
+        feed.runFor(1_000);
+        assertThat(findParent("relay-1-0")).isEqualTo("publisher-0-0");
     }
-    link.reset();
 
-    assertThat(recordParents("relay-1-0", 30)).containsExactly("publisher-0-1");
-
-    feed.getProcess("publisher-0-1").crash();
-    feed.runFor(1_000);
-    assertThat(findParent("relay-1-0")).isEqualTo("publisher-0-0");
-}
-
-@Test void shouldStayIfEveryParentIsSlow() {
+    @Test
+    void shouldStayIfEveryParentIsSlow() {
         startPauses("relay-1-0");
         startPauses("relay-1-1");
 
