@@ -1,11 +1,16 @@
 package com.wakefield.wex.cli.admin.export;
 
+import com.wakefield.wex.config.csv.CsvReader;
 import com.wakefield.wex.config.csv.CsvWriter;
 import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
+import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** prices.csv: the official open, high, low and close of each symbol, from its trades in their order. */
@@ -42,11 +47,14 @@ public final class OfficialPrices {
 
     /**
      * Writes a row for each of {@code symbols} that is listed or has traded. Without a trade, the close is the
-     * reference price.
+     * reference price. A symbol keeps such a row of an existing {@code file}, since a reference price or a delisting
+     * that follows the close is for the next day.
      */
     public void writeFile(Path file, List<SymbolStatus> symbols) {
+        Map<Long, Integer> untradedCloses = readUntradedCloses(file);
         List<SymbolStatus> sortedSymbols = symbols.stream()
-                .filter(status -> !status.delisted() || status.tradeCount() > 0)
+                .filter(status ->
+                        !status.delisted() || status.tradeCount() > 0 || untradedCloses.containsKey(status.symbol()))
                 .sorted(Comparator.comparing(status -> Symbols.decode(status.symbol())))
                 .toList();
         try (CsvWriter csv = new CsvWriter(file, COLUMN_NAMES)) {
@@ -56,12 +64,31 @@ public final class OfficialPrices {
                 csv.addOptionalPrice(summary.open);
                 csv.addOptionalPrice(summary.high);
                 csv.addOptionalPrice(summary.low);
-                csv.addOptionalPrice(summary.tradeCount == 0 ? status.referencePrice() : summary.close);
+                int referencePrice = untradedCloses.getOrDefault(status.symbol(), status.referencePrice());
+                csv.addOptionalPrice(summary.tradeCount == 0 ? referencePrice : summary.close);
                 csv.addNumber(summary.volume);
                 csv.addNumber(summary.tradeCount);
                 csv.endRow();
             }
             csv.commit();
         }
+    }
+
+    private static Map<Long, Integer> readUntradedCloses(Path file) {
+        Map<Long, Integer> closes = new HashMap<>();
+        if (Files.exists(file)) {
+            try (CsvReader csv = CsvReader.open(file, "symbol", "close", "trade_count")) {
+                while (csv.nextRow()) {
+                    if (csv.getLong(csv.findColumn("trade_count"), 0, Long.MAX_VALUE) == 0) {
+                        closes.put(
+                                csv.parseValue(
+                                        csv.findColumn("symbol"),
+                                        cell -> Symbols.encode(CsvWriter.removeApostrophe(cell))),
+                                csv.parseValue(csv.findColumn("close"), Prices::parse));
+                    }
+                }
+            }
+        }
+        return closes;
     }
 }

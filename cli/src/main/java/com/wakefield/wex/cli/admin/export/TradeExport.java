@@ -64,7 +64,9 @@ public final class TradeExport {
                 .mapToLong(status -> config.getFirstRecoveryNumber() + status.recoveryNumber())
                 .sum();
         long exportedRecoverySum = Files.exists(recoveriesFile) ? TextFiles.readNumber(recoveriesFile) : 0;
+        Path pricesFile = directory.resolve("prices.csv");
         if (Files.exists(file)
+                && Files.exists(pricesFile)
                 && Files.exists(countFile)
                 && exportedRecoverySum == recoverySum
                 && TextFiles.readNumber(countFile) == tradeCount) {
@@ -87,7 +89,7 @@ public final class TradeExport {
             IoUtil.delete(partsDirectory.toFile(), true);
         }
         prices.writeFile(
-                directory.resolve("prices.csv"),
+                pricesFile,
                 statusesByPrimary.values().stream()
                         .flatMap(status -> status.symbols().stream())
                         .toList());

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 public final class CsvWriter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CsvWriter.class);
     private static final int FLUSH_LENGTH = 256 * 1024;
-    private static final String FORMULA_CHARACTERS = "=+-@";
+    private static final String FORMULA_CHARACTERS = "=+-@\t\r";
 
     private final Path file;
     private final AtomicFile target;

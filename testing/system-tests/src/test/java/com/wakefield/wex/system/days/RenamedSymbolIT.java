@@ -1,9 +1,9 @@
 package com.wakefield.wex.system.days;
 
-import java.time.LocalDate;
 import com.wakefield.wex.config.cluster.ClusterDay;
 import com.wakefield.wex.config.text.TextFiles;
 import com.wakefield.wex.system.SystemTestBase;
+import java.time.LocalDate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

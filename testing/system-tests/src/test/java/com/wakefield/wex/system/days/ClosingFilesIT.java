@@ -1,0 +1,24 @@
+package com.wakefield.wex.system.days;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.wakefield.wex.system.SystemTestBase;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+class ClosingFilesIT extends SystemTestBase {
+    @Test
+    void shouldWriteMissingOfficialPricesAtARepeatedClose() throws IOException {
+        createCluster("--partitions 1 --sessions 2 --fix-sessions 0 --publishers 1 --relays 1");
+        runWex("admin close --dir D");
+        Path file = workingDirectory.resolve("D/days/" + loadClusterConfig().tradingDay() + "/prices.csv");
+        String expectedText = Files.readString(file);
+        Files.delete(file);
+
+        runWex("admin close --dir D");
+
+        assertThat(file).hasContent(expectedText);
+    }
+}
