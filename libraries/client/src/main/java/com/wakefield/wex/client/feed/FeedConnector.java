@@ -544,7 +544,10 @@ public final class FeedConnector implements AutoCloseable {
             active = this;
             candidate = null;
             serversWithSlowLink.remove(server);
-            if (previous != null && ready && moveSchedule.isLagging() && previous.isFresh()) {
+            if (previous != null
+                    && ready
+                    && moveSchedule.isLagging()
+                    && previous.serverLagNs < MoveSchedule.RECOVERY_LAG_NS) {
                 serversWithSlowLink.add(previous.server);
             }
             moveSchedule.setLagNs(0);
