@@ -1,10 +1,13 @@
 package com.wakefield.wex.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
+import java.io.ByteArrayOutputStream;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -45,14 +48,24 @@ public final class AdminConnection implements AutoCloseable {
     }
 
     private final class ReplyListener implements EncryptedChannel.Listener {
+        /** The pages of one reply are consecutive. */
+        private ByteArrayOutputStream pagedJson = new ByteArrayOutputStream();
+
         @Override
         public void onEnvelope(Envelope envelope) {
-            CompletableFuture<String> reply = repliesByRequestId.remove(envelope.requestId());
+            CompletableFuture<String> reply = repliesByRequestId.get(envelope.requestId());
             if (reply == null) {
                 throw new ProtocolException("requestId " + envelope.requestId() + " is not waiting for a reply");
             }
+            if (envelope.type().equals(Envelope.PAGE)) {
+                pagedJson.writeBytes(ReplyPages.decodePage(envelope.body()));
+                return;
+            }
+            repliesByRequestId.remove(envelope.requestId());
+            String json = pagedJson.size() > 0 ? pagedJson.toString(UTF_8) : envelope.body();
+            pagedJson = new ByteArrayOutputStream();
             if (envelope.type().equals(Envelope.REPLY)) {
-                reply.complete(envelope.body());
+                reply.complete(json);
             } else {
                 reply.completeExceptionally(new OperationException(envelope.body()));
             }

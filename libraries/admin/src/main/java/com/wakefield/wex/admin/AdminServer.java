@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,10 +117,13 @@ public final class AdminServer implements Acceptor {
         }
 
         private void sendReply(long requestId, CompletableFuture<? extends Record> reply) {
-            channel.sendEnvelope(
-                    reply.isCompletedExceptionally()
-                            ? new Envelope(requestId, Envelope.REFUSAL, Replies.describeFailure(reply))
-                            : new Envelope(requestId, Envelope.REPLY, JsonRecords.format(reply.join())));
+            BiConsumer<String, String> sender =
+                    (type, body) -> channel.sendEnvelope(new Envelope(requestId, type, body));
+            if (reply.isCompletedExceptionally()) {
+                sender.accept(Envelope.REFUSAL, Replies.describeFailure(reply));
+            } else {
+                ReplyPages.sendReply(reply.join(), sender);
+            }
         }
     }
 }

@@ -2,6 +2,7 @@ package com.wakefield.wex.admin;
 
 import com.fasterxml.jackson.jr.ob.JSON;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.lang.reflect.RecordComponent;
 import java.util.Map;
@@ -16,6 +17,14 @@ final class JsonRecords {
             return JSON.std.asString(value);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot format " + value.getClass().getName() + " as JSON", e);
+        }
+    }
+
+    static void write(Record value, OutputStream output) {
+        try {
+            JSON.std.write(value, output);
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot write " + value.getClass().getName() + " as JSON", e);
         }
     }
 

@@ -53,6 +53,19 @@ class AdminChannelTest {
     }
 
     @Test
+    void shouldReturnAReplyThatExceedsTheLimitOfAMessage() {
+        Item item = new Item("é\uD83D\uDE00".repeat(100), 1, true, Node.Role.BACKUP);
+        Batch expected = new Batch("", Collections.nCopies(60_000, item), Map.of());
+        Operation<Empty, Batch> operation = new Operation<>("read", Empty.class, Batch.class);
+        registry.register(operation, (operator, request) -> expected);
+
+        CompletableFuture<Batch> reply = connection.sendRequest(operation, new Empty());
+
+        assertThat(waitForReply(connection.sendRequest(PING, new Empty()))).isEqualTo(new Empty());
+        assertThat(waitForReply(reply).equals(expected)).isTrue();
+    }
+
+    @Test
     void shouldReturnARefusalAndKeepTheConnection() {
         registry.register(ECHO, (operator, batch) -> {
             throw new OperationException("not the primary");
