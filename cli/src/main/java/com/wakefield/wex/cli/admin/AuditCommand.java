@@ -4,7 +4,6 @@ import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.joining;
 
-import com.wakefield.wex.admin.Empty;
 import com.wakefield.wex.cli.admin.client.AdminClient;
 import com.wakefield.wex.cli.admin.client.NodeReplies;
 import com.wakefield.wex.cli.admin.client.Primaries;
@@ -51,8 +50,10 @@ final class AuditCommand extends AdminSubcommand {
     }
 
     static void printAuditTrail(AdminClient client, PrintWriter output) {
-        NodeReplies<AuditRecords> trails =
-                new Primaries(client).callPrimaries(MarketOperations.READ_AUDIT_TRAIL, new Empty());
+        NodeReplies<AuditRecords> trails = new Primaries(client)
+                .callPrimaries(
+                        MarketOperations.READ_AUDIT_TRAIL,
+                        new MarketOperations.AuditQuery(client.getConfig().tradingDay()));
         Map<Long, AuditRecord> recordsById = new LinkedHashMap<>();
         Map<Long, Set<NodeConfig>> missingPrimariesById = new HashMap<>();
         trails.replies().forEach((primary, trail) -> {

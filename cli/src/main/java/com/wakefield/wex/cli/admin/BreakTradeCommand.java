@@ -1,6 +1,5 @@
 package com.wakefield.wex.cli.admin;
 
-import com.wakefield.wex.admin.Empty;
 import com.wakefield.wex.cli.admin.client.AdminClient;
 import com.wakefield.wex.cli.admin.client.Primaries;
 import com.wakefield.wex.cli.admin.export.PartitionTrades;
@@ -37,12 +36,8 @@ final class BreakTradeCommand extends AdminSubcommand {
         }
         Primaries primary = new Primaries(client, index -> index == partition);
         for (int attemptCount = 0; ; attemptCount++) {
-            primary.waitForAuctions();
-            Map.Entry<NodeConfig, PartitionStatus> status = Primaries.requireAll(
-                            primary.callPrimaries(MarketOperations.READ_STATUS, new Empty()))
-                    .entrySet()
-                    .iterator()
-                    .next();
+            Map.Entry<NodeConfig, PartitionStatus> status =
+                    primary.waitForAuctions().entrySet().iterator().next();
             if (status.getValue().brokenMatchIds().contains(matchId)) {
                 printProgress("trade " + matchId + " is broken");
                 return;

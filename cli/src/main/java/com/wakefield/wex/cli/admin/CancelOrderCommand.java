@@ -101,8 +101,9 @@ final class CancelOrderCommand extends AdminSubcommand {
             return Optional.empty();
         }
         Primaries primary = new Primaries(client, index -> index == MarketRules.getPartition(exchangeOrderId));
-        return Primaries.requireAll(
-                        primary.callPrimaries(OrderFinder.FIND_ORDER, new OrderFinder.Query(exchangeOrderId)))
+        return Primaries.requireAll(primary.callPrimaries(
+                        OrderFinder.FIND_ORDER,
+                        new OrderFinder.Query(client.getConfig().tradingDay(), exchangeOrderId)))
                 .values()
                 .stream()
                 .flatMap(result -> result.orders().stream())

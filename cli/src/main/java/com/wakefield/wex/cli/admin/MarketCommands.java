@@ -47,7 +47,7 @@ final class MarketCommands {
         protected void runCommand(AdminClient client) {
             if (openPartitions(client, Action.OPEN)) {
                 List<String> symbols = new Primaries(client)
-                        .waitForAuctions().stream()
+                        .waitForAuctions().values().stream()
                                 .flatMap(status -> status.listCollectingSymbols().stream())
                                 .toList();
                 printProgress("the opening auctions have run"

@@ -23,6 +23,7 @@ import com.wakefield.wex.gateway.TestMember.Received;
 import com.wakefield.wex.partition.MarketOperations;
 import com.wakefield.wex.partition.MarketOperations.AuditRecord;
 import com.wakefield.wex.partition.MarketOperations.Command;
+import com.wakefield.wex.partition.admin.OrderFinder;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
@@ -301,6 +302,17 @@ class OperatorCommandsTest {
         assertThat(readAuditTrail()).extracting(AuditRecord::text).containsOnlyOnce("change");
     }
 
+    @Test
+    void shouldRefuseReadsForAnotherTradingDay() {
+        String expectedMessage = "this node is on trading day " + TRADING_DAY + ", not " + (TRADING_DAY - 1);
+
+        assertThatThrownBy(() -> callPrimary(
+                        MarketOperations.READ_AUDIT_TRAIL, new MarketOperations.AuditQuery(TRADING_DAY - 1)))
+                .hasMessage(expectedMessage);
+        assertThatThrownBy(() -> callPrimary(OrderFinder.FIND_ORDER, new OrderFinder.Query(TRADING_DAY - 1, 1_000)))
+                .hasMessage(expectedMessage);
+    }
+
     private void executeCommand(long commandId, long configRevision, MarketCommand... commands) {
         callPrimary(
                 MarketOperations.EXECUTE, new Command(commandId, TRADING_DAY, "", configRevision, List.of(commands)));
@@ -361,7 +373,8 @@ class OperatorCommandsTest {
     }
 
     private List<AuditRecord> readAuditTrail() {
-        return callPrimary(MarketOperations.READ_AUDIT_TRAIL, new Empty()).records();
+        return callPrimary(MarketOperations.READ_AUDIT_TRAIL, new MarketOperations.AuditQuery(TRADING_DAY))
+                .records();
     }
 
     private <Q extends Record, R extends Record> R callPrimary(Operation<Q, R> called, Q request) {

@@ -10,6 +10,7 @@ import com.wakefield.wex.admin.DeliveryOperations.StreamEnds;
 import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.admin.OperationRegistry;
 import com.wakefield.wex.admin.inquiry.OrderQuery;
+import com.wakefield.wex.admin.inquiry.TradingDays;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.market.MarketCommand;
 import com.wakefield.wex.config.market.StartOfDayFile;
@@ -106,7 +107,8 @@ final class CommandService {
         this.tradingDay = config.tradingDay();
         this.partition = partition;
         this.startOfDayCommands = config.startOfDayCommands();
-        this.orderFinder = new OrderFinder(loop, () -> getPrimaryState().getEngine());
+        this.orderFinder =
+                new OrderFinder(loop, tradingDay, () -> getPrimaryState().getEngine());
         this.outputSearcher = new OutputSearcher(loop, replica.getOutputLog());
         this.orderIdIndexer = new OrderIdIndexer(
                 loop,
@@ -151,10 +153,10 @@ final class CommandService {
         registry.register(
                 DeliveryOperations.READ_STREAM_ENDS, (operator, request) -> readStreamEnds(request.sessions()));
         registry.register(MarketOperations.READ_STATUS, (operator, request) -> readStatus());
-        registry.register(
-                MarketOperations.READ_AUDIT_TRAIL,
-                (operator, request) ->
-                        new AuditRecords(getPrimaryState().getAuditTrail().copyRecords()));
+        registry.register(MarketOperations.READ_AUDIT_TRAIL, (operator, query) -> {
+            TradingDays.requireSameDay(tradingDay, query.tradingDay());
+            return new AuditRecords(getPrimaryState().getAuditTrail().copyRecords());
+        });
     }
 
     void collectMetrics(MetricSink sink) {

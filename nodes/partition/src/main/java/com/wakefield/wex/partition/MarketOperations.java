@@ -27,11 +27,12 @@ public final class MarketOperations {
     public static final Operation<BreakCommand, Outcome> BREAK_TRADE =
             new Operation<>("break-trade", BreakCommand.class, Outcome.class);
 
+    /** Answers on any day, so the client must check {@link PartitionStatus#tradingDay}. */
     public static final Operation<Empty, PartitionStatus> READ_STATUS =
             new Operation<>("read-market-status", Empty.class, PartitionStatus.class);
 
-    public static final Operation<Empty, AuditRecords> READ_AUDIT_TRAIL =
-            new Operation<>("read-audit-trail", Empty.class, AuditRecords.class);
+    public static final Operation<AuditQuery, AuditRecords> READ_AUDIT_TRAIL =
+            new Operation<>("read-audit-trail", AuditQuery.class, AuditRecords.class);
 
     /** The most characters that a command's text may have. */
     public static final int MAX_TEXT_LENGTH = 1_000_000;
@@ -97,6 +98,15 @@ public final class MarketOperations {
             List<Long> brokenMatchIds,
             List<SymbolStatus> symbols,
             List<SessionStatus> sessions) {
+        /** Returns this status of {@code partition}, or throws an IllegalStateException if it is of another day. */
+        public PartitionStatus requireDay(int partition, int commandDay) {
+            if (tradingDay != commandDay) {
+                throw new IllegalStateException("partition " + partition + " is on trading day " + tradingDay
+                        + ", but the command is for " + commandDay + "; 'wex admin next-day' ran at the same time");
+            }
+            return this;
+        }
+
         public long countTrades() {
             return symbols.stream().mapToLong(SymbolStatus::tradeCount).sum();
         }
@@ -159,6 +169,9 @@ public final class MarketOperations {
 
     /** A journaled command. {@code timestampNs} is that of its journal entry. */
     public record AuditRecord(long commandId, long timestampNs, String operator, String text) {}
+
+    /** Asks for the commands of {@code tradingDay}. */
+    public record AuditQuery(int tradingDay) {}
 
     /** The day's commands, in journal order. */
     public record AuditRecords(List<AuditRecord> records) {}

@@ -17,6 +17,7 @@ import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
 import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
 import com.wakefield.wex.partition.ReferenceData;
 import com.wakefield.wex.partition.ReferenceData.Difference;
+import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.auction.HaltReason;
@@ -81,13 +82,7 @@ public final class MatcherStatuses {
 
     private static MatcherStatuses requireSameDay(AdminClient client, NodeReplies<PartitionStatus> statuses) {
         int commandDay = client.getConfig().tradingDay();
-        statuses.replies().forEach((primary, status) -> {
-            if (status.tradingDay() != commandDay) {
-                throw new IllegalStateException("partition " + primary.partition() + " is on trading day "
-                        + status.tradingDay() + ", but the command is for " + commandDay
-                        + "; 'wex admin next-day' ran at the same time");
-            }
-        });
+        statuses.replies().forEach((primary, status) -> status.requireDay(primary.partition(), commandDay));
         return new MatcherStatuses(statuses);
     }
 
@@ -106,6 +101,13 @@ public final class MatcherStatuses {
 
     public boolean includesPartition(int partition) {
         return statuses.replies().keySet().stream().anyMatch(primary -> primary.partition() == partition);
+    }
+
+    /** Returns whether {@code partition} can list no further symbol today. */
+    public boolean isFull(int partition) {
+        return statuses.replies().entrySet().stream()
+                .anyMatch(reply -> reply.getKey().partition() == partition
+                        && reply.getValue().symbols().size() >= MarketRules.MAX_SYMBOLS_PER_PARTITION);
     }
 
     /** Returns whether a journal has the end of the day, so that only the next day can adopt the files. */

@@ -151,11 +151,13 @@ public final class Primaries {
     }
 
     /** Returns each partition's status once it has run or extended every auction that is due. */
-    public Collection<PartitionStatus> waitForAuctions() {
+    public Map<NodeConfig, PartitionStatus> waitForAuctions() {
         while (true) {
-            Collection<PartitionStatus> statuses = requireAll(callPrimaries(MarketOperations.READ_STATUS, new Empty()))
-                    .values();
-            if (statuses.stream().noneMatch(PartitionStatus::auctionDue)) {
+            Map<NodeConfig, PartitionStatus> statuses =
+                    requireAll(callPrimaries(MarketOperations.READ_STATUS, new Empty()));
+            statuses.forEach((primary, status) ->
+                    status.requireDay(primary.partition(), client.getConfig().tradingDay()));
+            if (statuses.values().stream().noneMatch(PartitionStatus::auctionDue)) {
                 return statuses;
             }
             pauseBeforeRetry();

@@ -50,7 +50,8 @@ final class LiveRecords implements DayRecords {
     @Override
     public void readTrades(int partition, ReportListener listener) {
         List<NodeConfig> replicas = config.getReplicas(partition);
-        MarketOperations.PartitionStatus status = callPrimary(replicas, MarketOperations.READ_STATUS, new Empty());
+        MarketOperations.PartitionStatus status = callPrimary(replicas, MarketOperations.READ_STATUS, new Empty())
+                .requireDay(partition, config.tradingDay());
         PartitionTrades.readReports(
                 config, replicas.get(0), status, client.getOperator(), client.getTimeout(), listener);
     }

@@ -80,6 +80,7 @@ final class OpenOrderScan {
                 Iterator<String> clOrdIds = primary.callPrimary(
                                 FixInquiryService.READ_CL_ORD_IDS,
                                 new FixInquiryService.OrderIds(
+                                        config.tradingDay(),
                                         rows.get(0).session,
                                         batch.stream().map(Row::firstOrderId).toList()))
                         .clOrdIds()

@@ -50,9 +50,7 @@ public record OrderQuery(
 
     /** Throws an {@link OperationException} unless a node on {@code nodeTradingDay} can answer this query. */
     public void requireValid(int nodeTradingDay) {
-        if (tradingDay != nodeTradingDay) {
-            throw new OperationException("this node is on trading day " + nodeTradingDay + ", not " + tradingDay);
-        }
+        TradingDays.requireSameDay(nodeTradingDay, tradingDay);
         if (session < 1 || session > MarketRules.MAX_SESSION || cursor < 0) {
             throw new OperationException("session " + session + " or cursor " + cursor + " is out of range");
         }

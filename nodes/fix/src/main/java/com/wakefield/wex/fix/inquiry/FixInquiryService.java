@@ -4,6 +4,7 @@ import com.wakefield.wex.admin.Operation;
 import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.admin.OperationRegistry;
 import com.wakefield.wex.admin.inquiry.OrderQuery;
+import com.wakefield.wex.admin.inquiry.TradingDays;
 import com.wakefield.wex.fix.state.FixState;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.replication.consensus.Replica;
@@ -20,7 +21,7 @@ public final class FixInquiryService {
     public static final int MAX_ORDER_COUNT = 1_024;
 
     /** Names open orders. */
-    public record OrderIds(int session, List<Long> firstOrderIds) {}
+    public record OrderIds(int tradingDay, int session, List<Long> firstOrderIds) {}
 
     /** The latest ClOrdID of each order, or an empty string if it is unknown. */
     public record ClOrdIdList(List<String> clOrdIds) {}
@@ -38,8 +39,9 @@ public final class FixInquiryService {
             if (request.firstOrderIds().size() > MAX_ORDER_COUNT) {
                 throw new OperationException("firstOrderIds has more than " + MAX_ORDER_COUNT + " elements");
             }
-            return new ClOrdIdList(
-                    MessageSearch.findClOrdIds(getPrimaryState(), request.session(), request.firstOrderIds()));
+            FixState state = getPrimaryState();
+            TradingDays.requireSameDay(state.getDay().tradingDay(), request.tradingDay());
+            return new ClOrdIdList(MessageSearch.findClOrdIds(state, request.session(), request.firstOrderIds()));
         });
         registry.registerAsync(OrderQuery.SEARCH, (operator, query) -> {
             FixState state = getPrimaryState();

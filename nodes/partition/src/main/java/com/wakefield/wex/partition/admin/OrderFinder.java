@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.wakefield.wex.admin.Operation;
 import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.admin.OperationRegistry;
+import com.wakefield.wex.admin.inquiry.TradingDays;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.matching.OpenOrder;
 import com.wakefield.wex.transport.EventLoop;
@@ -27,22 +28,25 @@ public final class OrderFinder {
     private static final long STEP_INTERVAL_NS = MILLISECONDS.toNanos(1);
 
     /** Names an order by its current exchange order ID. */
-    public record Query(long exchangeOrderId) {}
+    public record Query(int tradingDay, long exchangeOrderId) {}
 
     /** {@code orders} has one element if the order is open, and otherwise none. */
     public record Result(List<OpenOrder> orders) {}
 
     private final EventLoop loop;
+    private final int tradingDay;
     private final Supplier<MatchingEngine> primaryEngine;
 
     /** {@code primaryEngine} returns the drained matcher, or throws an {@link OperationException} on a backup. */
-    public OrderFinder(EventLoop loop, Supplier<MatchingEngine> primaryEngine) {
+    public OrderFinder(EventLoop loop, int tradingDay, Supplier<MatchingEngine> primaryEngine) {
         this.loop = loop;
+        this.tradingDay = tradingDay;
         this.primaryEngine = primaryEngine;
     }
 
     public void registerOperations(OperationRegistry registry) {
         registry.registerAsync(FIND_ORDER, (operator, query) -> {
+            TradingDays.requireSameDay(tradingDay, query.tradingDay());
             CompletableFuture<Result> reply = new CompletableFuture<>();
             runStep(query, primaryEngine.get(), 0, reply);
             return reply;

@@ -63,7 +63,8 @@ final class AdminFuzzTarget implements FuzzTarget {
                         MarketOperations.EXECUTE,
                         new MarketOperations.Command(77, SimulatedCluster.TRADING_DAY, "halt", 0, commands)),
                 RawAdminConnection.formatRequest(MarketOperations.READ_STATUS, new Empty()),
-                RawAdminConnection.formatRequest(MarketOperations.READ_AUDIT_TRAIL, new Empty()));
+                RawAdminConnection.formatRequest(
+                        MarketOperations.READ_AUDIT_TRAIL, new MarketOperations.AuditQuery(MarketOperations.ANY_DAY)));
         return List.of(
                 FuzzTarget.createSeed(RAW_MODE, probed.encodeLogin(Service.ADMIN)),
                 FuzzTarget.createSeed(FRAMES_MODE, Frames.concatenate(frames)),
