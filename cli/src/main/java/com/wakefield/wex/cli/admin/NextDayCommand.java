@@ -13,6 +13,7 @@ import com.wakefield.wex.cli.admin.options.TradingDayConverter;
 import com.wakefield.wex.cli.maintenance.TopologyCommand;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
+import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.cluster.ClusterFile;
 import com.wakefield.wex.config.cluster.HostsFile;
 import com.wakefield.wex.config.cluster.NodeConfig;
@@ -24,6 +25,7 @@ import com.wakefield.wex.config.market.LostHistory;
 import com.wakefield.wex.config.market.RenamedSymbolsFile;
 import com.wakefield.wex.config.market.StartOfDayFile;
 import com.wakefield.wex.config.market.SymbolsFile;
+import com.wakefield.wex.config.text.InputException;
 import com.wakefield.wex.config.text.TextFiles;
 import com.wakefield.wex.partition.MarketOperations;
 import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
@@ -152,7 +154,7 @@ final class NextDayCommand extends TopologyCommand {
     }
 
     private void publishDay(AdminClient client, List<NodeConfig> runningNodes) throws IOException {
-        // Fails on bad options before the export, which can take minutes.
+        // Fails on bad options without waiting for a primary.
         planNodes(client.getConfig());
         pins.applyPins(client.getConfig(), getPartitionCount(client.getConfig()));
         if (deliveryTimeoutSeconds < 0) {
@@ -163,7 +165,7 @@ final class NextDayCommand extends TopologyCommand {
         MatcherStatuses.readAll(client).requireNoResolvableDifferences(client.getConfig());
         Primaries primaries = new Primaries(client);
         Map<NodeConfig, PartitionStatus> initialStatuses = primaries.waitForClosedStatuses();
-        requireValidDate(client, initialStatuses);
+        requireValidPlan(client, initialStatuses);
         TradeExport.exportTrades(client, this::printProgress);
         Primaries.requireAll(primaries.callPrimaries(
                 MarketOperations.EXECUTE,
@@ -187,33 +189,54 @@ final class NextDayCommand extends TopologyCommand {
             Map<NodeConfig, PartitionStatus> statuses = primaries.waitForClosedStatuses();
             TextFiles.write(dayDirectory.resolve(AuditCommand.FILE_NAME), auditTrail.toString());
 
-            ClusterConfig config = draft.loadConfig();
-            NextDayPlan plan = new NextDayPlan(config, statuses.values());
-            SymbolsFile.write(
-                    draft.path().resolve(SymbolsFile.NAME), plan.rebalanceListings(getPartitionCount(config), pins));
-            StartOfDayFile.write(
-                    draft.path().resolve(StartOfDayFile.NAME),
-                    plan.listStartOfDayCommands(
-                            findFirstRecoveryNumber(client, draft.path()), lastTradedDay == config.tradingDay()));
-            if (!config.renamedSymbols().isEmpty()) {
-                RenamedSymbolsFile.write(draft.path(), List.of());
-            }
-            List<EndedDay> endedDays = new ArrayList<>(client.getVersion().endedDays());
-            endedDays.removeIf(day -> day.tradingDay() <= lastTradedDay);
-            endedDays.add(new EndedDay(
-                    config.tradingDay(),
-                    plan.findHighestRecoveryNumber(),
-                    config.getPartitionCount(),
-                    config.getFixShardCount()));
-            EndedDaysFile.write(draft.path(), endedDays);
-            draft.clusterFile()
-                    .withDay(config.day().createNextDay(tradingDay))
-                    .withLastTradedDay(lastTradedDay)
-                    .withNodes(planNodes(config))
-                    .write(draft.path().resolve(ClusterFile.NAME));
+            writeNextDayFiles(client, draft, statuses, lastTradedDay);
         });
         warnOfMissedNodes(publication);
         publication.requireComplete();
+    }
+
+    /** Builds and validates the new day's files while the current day can still be opened again. */
+    private void requireValidPlan(AdminClient client, Map<NodeConfig, PartitionStatus> statuses) {
+        int lastTradedDay = requireValidDate(client, statuses);
+        ConfigFiles files = client.getVersion().files();
+        try {
+            client.getStore()
+                    .editFiles(
+                            files,
+                            files.revision(),
+                            draft -> writeNextDayFiles(client, draft, statuses, lastTradedDay));
+        } catch (InputException e) {
+            throw new IllegalArgumentException(
+                    "nothing has changed, because the next day's files would be invalid: " + e.getMessage(), e);
+        }
+    }
+
+    private void writeNextDayFiles(
+            AdminClient client, ClusterDirectory draft, Map<NodeConfig, PartitionStatus> statuses, int lastTradedDay) {
+        ClusterConfig config = draft.loadConfig();
+        NextDayPlan plan = new NextDayPlan(config, statuses.values());
+        SymbolsFile.write(
+                draft.path().resolve(SymbolsFile.NAME), plan.rebalanceListings(getPartitionCount(config), pins));
+        StartOfDayFile.write(
+                draft.path().resolve(StartOfDayFile.NAME),
+                plan.listStartOfDayCommands(
+                        findFirstRecoveryNumber(client, draft.path()), lastTradedDay == config.tradingDay()));
+        if (!config.renamedSymbols().isEmpty()) {
+            RenamedSymbolsFile.write(draft.path(), List.of());
+        }
+        List<EndedDay> endedDays = new ArrayList<>(client.getVersion().endedDays());
+        endedDays.removeIf(day -> day.tradingDay() <= lastTradedDay);
+        endedDays.add(new EndedDay(
+                config.tradingDay(),
+                plan.findHighestRecoveryNumber(),
+                config.getPartitionCount(),
+                config.getFixShardCount()));
+        EndedDaysFile.write(draft.path(), endedDays);
+        draft.clusterFile()
+                .withDay(config.day().createNextDay(tradingDay))
+                .withLastTradedDay(lastTradedDay)
+                .withNodes(planNodes(config))
+                .write(draft.path().resolve(ClusterFile.NAME));
     }
 
     /** Returns a line for each reader that may lack output. A lagging one fails the command unless {@code isRepeat}. */

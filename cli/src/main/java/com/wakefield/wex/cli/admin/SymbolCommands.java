@@ -1,6 +1,6 @@
 package com.wakefield.wex.cli.admin;
 
-import static java.util.Comparator.comparingDouble;
+import static java.util.Comparator.comparing;
 
 import com.wakefield.wex.cli.admin.client.AdminClient;
 import com.wakefield.wex.cli.admin.client.MatcherStatuses;
@@ -106,7 +106,8 @@ final class SymbolCommands {
                     findTodaysPartition(matchers, symbol)
                             .or(() -> IntStream.range(0, partitionWeights.length)
                                     .boxed()
-                                    .min(comparingDouble(partition -> partitionWeights[partition])))
+                                    .min(comparing(matchers::isFull)
+                                            .thenComparingDouble(partition -> partitionWeights[partition])))
                             .orElseThrow(),
                     SymbolsFile.parseCollarPercent(collarText),
                     SymbolsFile.parseLuldTier(tierText));

@@ -20,6 +20,9 @@ public final class MarketRules {
     /** Sessions are numbered from 1 to this value. */
     public static final int MAX_SESSION = 65_535;
 
+    /** In one day, delisted ones included. ITCH's stock locates have 16 bits and start at 1. */
+    public static final int MAX_SYMBOLS_PER_PARTITION = 65_535;
+
     /** Partitions are numbered from 0 to one less than this value. */
     public static final int MAX_PARTITION_COUNT = 1_000;
 

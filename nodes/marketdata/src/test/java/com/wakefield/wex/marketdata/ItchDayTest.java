@@ -8,6 +8,7 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.cluster.ClusterDay;
 import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.config.market.MarketCommand;
+import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.ProtocolVersion;
 import com.wakefield.wex.protocol.Symbols;
@@ -381,6 +382,28 @@ class ItchDayTest {
         appendInputs(CLOSE);
 
         assertThat(getLastTimeOfDay()).isEqualTo(expected);
+    }
+
+    @Test
+    void shouldServeAndCheckpointADayInWhichAnEarlierReleaseListedTooManySymbols() {
+        startDay(4, OPEN);
+        for (int index = SYMBOL_COUNT; index < MarketRules.MAX_SYMBOLS_PER_PARTITION + 2; index++) {
+            feed.partition.appendControlInput(ControlInputs.encodeSymbolRules(Symbols.encode("S" + index), 100_000, 0));
+        }
+        feed.runFor(5_000);
+        feed.tradeFor(2_000);
+        feed.getProcess(PUBLISHER).crash();
+        feed.startNode(PUBLISHER);
+        feed.waitUntil(feed.getNode(PUBLISHER)::isReady);
+        SoupReader snapshot = SoupReader.logIn(feed, PUBLISHER, Service.GLIMPSE, 1);
+        feed.runFor(1_000);
+
+        for (SoupReader source : List.of(reader, snapshot)) {
+            assertThat(source.getMessages())
+                    .filteredOn(message -> message.startsWith("R") && message.startsWith("S6553", 11))
+                    .extracting(message -> (int) ISO_8859_1.encode(message).getChar(1))
+                    .endsWith(65_535, 0, 0);
+        }
     }
 
     private void startDay(int version, DirectBuffer marketHours) {

@@ -1,5 +1,7 @@
 package com.wakefield.wex.partition;
 
+import static com.wakefield.wex.protocol.MarketRules.MAX_SYMBOLS_PER_PARTITION;
+
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.accounts.Account;
 import com.wakefield.wex.config.accounts.CredentialsFile;
@@ -101,11 +103,12 @@ public record ReferenceData(ClusterConfig config, int partition, Map<Integer, Se
         List<DirectBuffer> inputs = new ArrayList<>();
         // The listings precede all session rules in the journal.
         if (engine.getSessionsWithRules().isEmpty()) {
-            for (Listing listing : config.listings()) {
-                if (listing.partition() == partition && engine.findBook(Symbols.encode(listing.symbol())) == null) {
-                    inputs.add(encodeSymbolRules(listing));
-                }
-            }
+            config.listings().stream()
+                    .filter(listing -> listing.partition() == partition
+                            && engine.findBook(Symbols.encode(listing.symbol())) == null)
+                    .limit(Math.max(
+                            0, MAX_SYMBOLS_PER_PARTITION - engine.getBooks().size()))
+                    .forEach(listing -> inputs.add(encodeSymbolRules(listing)));
         }
         for (Account account : config.accounts()) {
             SessionRules rules = rulesBySession.get(account.session());
@@ -138,8 +141,16 @@ public record ReferenceData(ClusterConfig config, int partition, Map<Integer, Se
                         List.of(ControlInputs.encodeDelisting(book.symbol(), true))));
             }
         }
+        listings.values().removeIf(listing -> listing.partition() != partition);
+        int bookCount = status.symbols().size();
         for (Listing listing : listings.values()) {
-            if (listing.partition() == partition) {
+            if (++bookCount > MAX_SYMBOLS_PER_PARTITION) {
+                differences.add(new Difference(
+                        "symbol " + listing.symbol() + " exceeds the " + MAX_SYMBOLS_PER_PARTITION + " that partition "
+                                + partition + " can list in one day, delisted ones included",
+                        Constraint.UNSUPPORTED,
+                        List.of()));
+            } else {
                 differences.add(describeNewListing(
                         listing,
                         List.of(

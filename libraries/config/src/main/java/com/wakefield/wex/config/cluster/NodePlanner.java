@@ -74,7 +74,8 @@ public final class NodePlanner {
 
     /**
      * Returns {@code nodes} without the partitions from {@code partitionCount} up, or with more partitions on the least
-     * used of {@code hosts}. Likewise for FIX shards. The other nodes keep their addresses.
+     * used of {@code hosts}. Likewise for FIX shards. The other nodes keep their addresses, and the MoldUDP64 channels
+     * of the remaining partitions.
      */
     public static List<NodeConfig> resizeCluster(
             List<NodeConfig> nodes, int partitionCount, int fixShardCount, List<String> hosts, int basePort) {
@@ -82,7 +83,12 @@ public final class NodePlanner {
         NodeCounts.requireRange("FIX shards", fixShardCount, 0, NodeCounts.MAX_COUNT);
         NodeCounts counts = NodeCounts.of(nodes);
         NodePlanner planner = new NodePlanner(hosts, basePort);
-        nodes.stream().filter(node -> node.partition() < partitionCount).forEach(planner.nodes::add);
+        nodes.stream()
+                .filter(node -> node.partition() < partitionCount)
+                .map(node -> node.withMoldChannels(node.moldChannels().stream()
+                        .filter(channel -> channel.partition() < partitionCount)
+                        .toList()))
+                .forEach(planner.nodes::add);
         nodes.stream()
                 .filter(node -> node.kind() == NodeKind.FIX_GATEWAY)
                 .skip((long) fixShardCount * NodeCounts.REPLICAS_PER_PARTITION)

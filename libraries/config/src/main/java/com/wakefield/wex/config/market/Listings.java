@@ -1,5 +1,6 @@
 package com.wakefield.wex.config.market;
 
+import static com.wakefield.wex.protocol.MarketRules.MAX_SYMBOLS_PER_PARTITION;
 import static java.util.Comparator.comparingDouble;
 
 import com.wakefield.wex.config.cluster.NodeConfig;
@@ -53,7 +54,9 @@ public final class Listings {
 
     /**
      * Returns {@code listings} in the same order. Each that is not pinned is assigned, heaviest first, to the lightest
-     * partition so far.
+     * partition so far that is not full.
+     *
+     * @throws IllegalArgumentException if all partitions are full
      */
     public static List<Listing> assignPartitions(List<Listing> listings, int partitionCount) {
         PriorityQueue<PartitionLoad> loads = new PriorityQueue<>(comparingDouble(PartitionLoad::weight)
@@ -75,7 +78,14 @@ public final class Listings {
         List<Listing> assigned = new ArrayList<>(listings);
         for (int index : indexesByWeight) {
             Listing listing = listings.get(index);
-            PartitionLoad load = loads.remove();
+            PartitionLoad load = loads.poll();
+            while (load != null && load.symbolCount >= MAX_SYMBOLS_PER_PARTITION) {
+                load = loads.poll();
+            }
+            if (load == null) {
+                throw new IllegalArgumentException(listings.size() + " symbols exceed " + MAX_SYMBOLS_PER_PARTITION
+                        + " for each of " + partitionCount + " partitions");
+            }
             assigned.set(index, listing.withPartition(load.partition));
             loads.add(new PartitionLoad(load.partition, load.weight + listing.weight(), load.symbolCount + 1));
         }

@@ -1,5 +1,7 @@
 package com.wakefield.wex.config.market;
 
+import static com.wakefield.wex.protocol.MarketRules.MAX_SYMBOLS_PER_PARTITION;
+
 import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.csv.CsvReader;
 import com.wakefield.wex.config.text.InputException;
@@ -22,9 +24,6 @@ import org.apache.commons.csv.CSVFormat;
  */
 public final class SymbolsFile {
     public static final String NAME = "symbols.csv";
-
-    /** ITCH's stock locates have 16 bits and start at 1. */
-    private static final int MAX_SYMBOLS_PER_PARTITION = 65_535;
 
     private static final Pattern PERCENT = Pattern.compile("(100(\\.0+)?|\\d{1,2}(\\.\\d{1,2}0*)?) ?%?");
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.wakefield.wex.config.cluster.SubscriberDemand.Protocol;
+import com.wakefield.wex.transport.Endpoint;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -141,6 +142,21 @@ class NodePlannerTest {
     void shouldRefuseABasePortThatLeavesTooFewPorts() {
         assertThatThrownBy(() -> NodePlanner.planNodes(COUNTS, List.of("host"), 65_530))
                 .hasMessageContaining("port 65536");
+    }
+
+    @Test
+    void shouldRemoveTheMoldChannelsOfARemovedPartition() {
+        List<MoldChannelConfig> channels = IntStream.range(0, 2)
+                .mapToObj(partition -> new MoldChannelConfig(
+                        partition, "itch-1", 9_000 + partition, List.of(new Endpoint("127.0.0.1", 9_100)), List.of()))
+                .toList();
+        List<NodeConfig> nodes = planNodes(3).stream()
+                .map(node -> node.name().equals("relay-1-0") ? node.withMoldChannels(channels) : node)
+                .toList();
+
+        assertThat(NodePlanner.resizeCluster(nodes, 1, 0, List.of("host0"), 8_000))
+                .flatExtracting(NodeConfig::moldChannels)
+                .containsExactly(channels.get(0));
     }
 
     private static List<NodeConfig> planNodes(int hostCount) {

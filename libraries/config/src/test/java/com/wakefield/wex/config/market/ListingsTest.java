@@ -1,12 +1,15 @@
 package com.wakefield.wex.config.market;
 
+import static com.wakefield.wex.protocol.MarketRules.MAX_SYMBOLS_PER_PARTITION;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingDouble;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ListingsTest {
@@ -36,5 +39,19 @@ class ListingsTest {
         assertThat(Listings.assignPartitions(listings, 2))
                 .extracting(Listing::partition)
                 .containsExactly(0, 1, 0);
+    }
+
+    @Test
+    void shouldAssignNoSymbolToAFullPartition() {
+        List<Listing> listings = IntStream.range(0, 100_000)
+                .mapToObj(index -> new Listing("S" + index, 1, index == 0 ? 1e6 : 1, 0))
+                .toList();
+
+        assertThat(Listings.assignPartitions(listings, 2).stream()
+                        .filter(listing -> listing.partition() == 1)
+                        .count())
+                .isEqualTo(MAX_SYMBOLS_PER_PARTITION);
+        assertThatThrownBy(() -> Listings.assignPartitions(listings, 1))
+                .hasMessage("100000 symbols exceed 65535 for each of 1 partitions");
     }
 }

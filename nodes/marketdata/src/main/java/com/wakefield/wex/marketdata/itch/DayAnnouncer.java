@@ -82,10 +82,6 @@ final class DayAnnouncer {
                 onCommand(input.decode(new AuditInputDecoder()).commandId());
             default -> {}
         }
-        if (engine.getBooks().size() > ItchEncoder.MAX_SYMBOL_COUNT) {
-            throw new IllegalStateException(
-                    "ITCH supports at most " + ItchEncoder.MAX_SYMBOL_COUNT + " symbols per partition");
-        }
         while (announcedBookCount < engine.getBooks().size()) {
             OrderBook book = engine.getBooks().get(announcedBookCount++);
             if (state.hasRoundLots()) {

@@ -18,6 +18,11 @@ public final class ItchCheckpoint {
             new Announcements(),
             new SessionNames());
 
+    private static final int MAX_UTF_LENGTH = 65_535;
+
+    /** Ends a string that the next one continues. It is neither a trading state nor a round lot. */
+    private static final String CONTINUATION = "+";
+
     private final ItchLog.Position position;
     private final ItchLog.Position tradesPosition;
     private final DayState dayState;
@@ -54,8 +59,8 @@ public final class ItchCheckpoint {
                 position,
                 tradesPosition,
                 dayState,
-                input.readUTF(),
-                dayState.hasRoundLots() ? input.readUTF() : "",
+                readSymbolCodes(input),
+                dayState.hasRoundLots() ? readSymbolCodes(input) : "",
                 dayState.hasAnnouncements() ? Announcements.read(input) : new Announcements(),
                 SessionNames.read(input));
     }
@@ -68,9 +73,9 @@ public final class ItchCheckpoint {
         output.writeInt(dayState.utcOffsets().offsetSeconds());
         output.writeLong(dayState.utcOffsets().transitionNs());
         output.writeInt(dayState.utcOffsets().nextOffsetSeconds());
-        output.writeUTF(tradingStates);
+        writeSymbolCodes(output, tradingStates);
         if (dayState.hasRoundLots()) {
-            output.writeUTF(roundLots);
+            writeSymbolCodes(output, roundLots);
         }
         if (dayState.hasAnnouncements()) {
             announcements.write(output);
@@ -110,5 +115,19 @@ public final class ItchCheckpoint {
 
     String getTradingStates() {
         return tradingStates;
+    }
+
+    /** {@code codes} has one ASCII character for each symbol. */
+    private static void writeSymbolCodes(DataOutput output, String codes) throws IOException {
+        int start = 0;
+        for (; codes.length() - start > MAX_UTF_LENGTH; start += MAX_UTF_LENGTH - 1) {
+            output.writeUTF(codes.substring(start, start + MAX_UTF_LENGTH - 1) + CONTINUATION);
+        }
+        output.writeUTF(codes.substring(start));
+    }
+
+    private static String readSymbolCodes(DataInput input) throws IOException {
+        String codes = input.readUTF();
+        return codes.endsWith(CONTINUATION) ? codes.substring(0, codes.length() - 1) + readSymbolCodes(input) : codes;
     }
 }

@@ -1,5 +1,6 @@
 package com.wakefield.wex.marketdata.itch;
 
+import static com.wakefield.wex.protocol.MarketRules.MAX_SYMBOLS_PER_PARTITION;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.wakefield.wex.matching.OrderBook;
@@ -15,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes TotalView-ITCH 5.0 messages, each in a sequenced packet. */
 final class ItchEncoder {
-    /** Stock locates have 16 bits and start at 1. */
-    static final int MAX_SYMBOL_COUNT = 65_535;
-
     static final int ADD_LENGTH = 36;
 
     private static final int SYSTEM_EVENT_LENGTH = 12;
@@ -226,8 +224,9 @@ final class ItchEncoder {
         return (byte) (imbalance.getPairedQuantity() > 0 ? 'N' : 'O');
     }
 
+    /** Releases up to 0.4.0 journaled listings past the limit. Their symbols and order references identify those. */
     private static int getLocate(int listingIndex) {
-        return listingIndex + 1;
+        return listingIndex < MAX_SYMBOLS_PER_PARTITION ? listingIndex + 1 : 0;
     }
 
     private ByteBuffer putSymbol(ByteBuffer message, int listingIndex) {

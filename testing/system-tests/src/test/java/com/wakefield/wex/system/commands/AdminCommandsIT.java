@@ -2,6 +2,7 @@ package com.wakefield.wex.system.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.config.cluster.NodePlanner;
 import com.wakefield.wex.config.text.TextFiles;
 import com.wakefield.wex.system.SystemTestBase;
 import java.io.IOException;
@@ -86,6 +87,17 @@ class AdminCommandsIT extends SystemTestBase {
 
         assertThat(runAdmin("status")).matches(".*\n0 +29990102 +open +3 +0 +0 +ZETA +member-2 +-\n");
         enterFirstOrder("order enter --dir desk buy 1 NEWCO 5");
+    }
+
+    @Test
+    void shouldLeaveTheDayUnendedIfTheNextDaysFilesWouldBeInvalid() {
+        int usedPort = NodePlanner.findLowestPort(loadClusterConfig().nodes());
+        runAdmin("close");
+
+        startWex("admin next-day 2999-01-02 --confirm --dir desk --partitions 3 --base-port " + usedPort)
+                .expectFailure("nothing has changed");
+
+        runAdmin("open");
     }
 
     private String runAdmin(String arguments) {
