@@ -74,7 +74,7 @@ The files from `epoch` on are padded with zeros to one sector, so that no write 
 | Compressed segment | 2 | Little-endian. A Zstandard skippable frame: magic (4), length (4), CRC-32C of the rest (4), version (4), `P` (8), position of the record that holds the next segment's first byte (8), each block's end offset (4 each), identity (not in version 1). Then one checksummed Zstandard frame per 64 KiB block |
 | Snapshot | 3 | Big-endian. Version (4), identity (not in version 1), epoch count (4), each epoch with its start position and first checksum (20 each; 16 in version 1), journal position (8), last checksum (4), history count (4), each history with its epoch and start position (24 each; from version 3), output position (8), partition state, CRC-32C (4) |
 | Partition state | 5 | Version (4), state hash (8), gateway links' progress, sessions' report indexes, their open report blocks, the audit trail, each session's client ID and that client's first login number (from version 4), each stream's history and the blocks of fills (from version 5), the matcher's snapshot. |
-| `epoch` | 1 | Big-endian. CRC-32C (4), version (4), epoch (8), three generations (8 each), 1 for a lost journal (8), the directory ID and one bit for each replica that has had a journal, the epoch in `D/started`, and the IDs of the history that it voted for and of the one before (8 each) |
+| `epoch` | 1 | Big-endian. CRC-32C (4), version (4), epoch (8), three generations (8 each), 1 for a lost journal (8), the directory ID and one bit for each replica that has had a journal, the epoch in `D/started`, and the IDs of the history that it voted for and of those that its votes were to follow, newest first (8 each) |
 | `synced-end` | 1 | Big-endian. CRC-32C (4), version (4), epoch (8), position (8), how far the last successful sync ended before that position (8) |
 | `D/started/SET.INDEX.saved-end` | 1 | Big-endian. CRC-32C (4), version (4), cluster ID, day counter, epoch, position, and the IDs of up to 58 histories (8 each) |
 | `saved-end`, `recovery-number`, `D/started/SET.INDEX` | 1 | Big-endian. CRC-32C (4), version (4), then the position or number (8), or the cluster ID, day counter, date, recovery number and generation, then the number, end and history ID of up to 19 epochs that the recovery kept (8 each) |

@@ -201,10 +201,13 @@ test=replication.storage.ForeignDataTest#shouldKeepTheUnsavedEntriesThatItRemove
 # Histories
 test=replication.storage.ForeignDataTest#shouldNotElectACloneOfAWholeMachine \
   define_mutation elect-an-unknown-history ColdElectionGuard \
-  'status.historyIds().contains(chain.getLastId())' 'true'
+  'status.hasRecordedHistory(chain.getLastId())' 'true'
 test=replication.storage.ForeignDataTest#shouldElectAJournalWhoseLastHistoryThePeersKnowOnlyFromTheirVotes \
   define_mutation forget-the-voted-history ReplicaState \
   'votedHistoryId = historyId;' ''
+test=replication.storage.ForeignDataTest#shouldElectAJournalWhoseLastHistoryPrecedesSeveralInterruptedColdStarts \
+  define_mutation forget-earlier-parent-histories ReplicaState \
+  '.limit(MAX_PARENT_COUNT)' '.limit(1)'
 test=replication.consensus.RollbackTest#shouldHaltWhateverTheEpochOfTheLostEntry \
   define_mutation ignore-the-history-of-a-seen-entry SavedEntry \
   'index.getHistoryChain().getIdAt(end.lastEpoch()) == getHistoryId()' 'true'

@@ -49,7 +49,7 @@
     <field name="journalOutdated" id="32" type="BooleanType" sinceVersion="3"
       description="The sender started with a backup of its journal, and has not recovered since."/>
     <field name="historyIds" id="34" type="HistoryIds" sinceVersion="4"
-      description="The last of the journal; that of the last cold vote; the last of the journal that got that vote."/>
+      description="The last of the journal; that of the last cold vote; the last of the journal that got that vote. The payload has the third for earlier votes too."/>
     <field name="hasHistory" id="60" type="BooleanType" sinceVersion="4"
       description="The sender can read both logs from the start of the day. Only version 4 acts on it."/>
     <field name="echoDelayNs" id="35" type="OptionalInt64" sinceVersion="4" description="From the arrival of echoedNs until sentNs."/>

@@ -165,7 +165,7 @@ final class ColdElectionGuard {
                 && statuses.stream().allMatch(status -> status.recordedSavedPosition() <= LogRecord.HEADER_LENGTH);
         boolean isKnown = mayBeFirstHistory
                 || storage.hasPendingRecovery()
-                || statuses.stream().anyMatch(status -> status.historyIds().contains(chain.getLastId()));
+                || statuses.stream().anyMatch(status -> status.hasRecordedHistory(chain.getLastId()));
         return isKnown
                 ? Optional.empty()
                 : Optional.of("neither peer has recorded history " + History.formatId(chain.getLastId())

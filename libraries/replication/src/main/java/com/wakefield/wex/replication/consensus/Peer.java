@@ -29,7 +29,12 @@ final class Peer {
             boolean journalLost,
             boolean journalOutdated,
             int diskHeadroomPercent,
-            List<Long> historyIds) {}
+            List<Long> historyIds,
+            List<Long> parentHistoryIds) {
+        boolean hasRecordedHistory(long historyId) {
+            return historyIds.contains(historyId) || parentHistoryIds.contains(historyId);
+        }
+    }
 
     private final int index;
     private final ReplicaOptions options;
@@ -177,7 +182,7 @@ final class Peer {
         return hasAnswered() && echoedNs > timeNs;
     }
 
-    void onStatus(PeerStatusDecoder message, long nowNs) {
+    void onStatus(PeerStatusDecoder message, List<Long> parentHistoryIds, long nowNs) {
         remoteSentNs = message.sentNs();
         remoteSentArrivalNs = getConnection().getArrivalNs();
         if (message.echoedNs() == 0) {
@@ -201,7 +206,8 @@ final class Peer {
                 Booleans.decode(message.journalLost()),
                 Booleans.decode(message.journalOutdated()),
                 message.diskHeadroomPercent(),
-                List.of(message.historyIds(0), message.historyIds(1), message.historyIds(2)));
+                List.of(message.historyIds(0), message.historyIds(1), message.historyIds(2)),
+                parentHistoryIds);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package com.wakefield.wex.replication.consensus;
 
+import com.wakefield.wex.protocol.history.HistoryIds;
 import static java.util.Objects.requireNonNull;
 
 import com.wakefield.wex.protocol.Frame;
@@ -194,7 +195,7 @@ final class PeerSet implements Acceptor {
                 return;
             }
             if (frame.getType() == PeerStatusDecoder.TEMPLATE_ID) {
-                onStatus(connection, frame.decode(statusDecoder));
+                onStatus(connection, frame.decode(statusDecoder), HistoryIds.decodePayload(frame, statusDecoder));
             } else if (!isCurrent(connection)) {
                 throw frame.createUnexpectedTypeException();
             }
@@ -210,17 +211,17 @@ final class PeerSet implements Acceptor {
             }
         }
 
-        private void onStatus(Connection connection, PeerStatusDecoder status) {
+        private void onStatus(Connection connection, PeerStatusDecoder status, List<Long> parentHistoryIds) {
             adoptGenerations(status::generations);
             if (status.generations(peer.getIndex()) < state.getGeneration(peer.getIndex())) {
                 connection.disconnect(DisconnectReason.LOGIN_REJECTED, "this replica has been replaced");
             } else if (isCurrent(connection)) {
-                peer.onStatus(status, loop.getNowNs());
+                peer.onStatus(status, parentHistoryIds, loop.getNowNs());
             } else if (connection.isOpen()) {
                 disconnect(peer, "superseded by a new connection");
                 LOG.info("connected to {}", peer);
                 peer.setConnection(connection);
-                peer.onStatus(status, loop.getNowNs());
+                peer.onStatus(status, parentHistoryIds, loop.getNowNs());
                 sendStatus(peer);
             }
         }

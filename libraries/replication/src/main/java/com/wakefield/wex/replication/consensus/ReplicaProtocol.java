@@ -1,5 +1,9 @@
 package com.wakefield.wex.replication.consensus;
 
+import java.util.List;
+import com.wakefield.wex.protocol.history.History;
+import org.agrona.DirectBuffer;
+import com.wakefield.wex.protocol.history.HistoryIds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.wakefield.wex.protocol.Booleans;
@@ -259,8 +263,10 @@ final class ReplicaProtocol implements PeerSet.Handler {
     public void sendStatus(Connection connection, long echoedNs, long arrivalNs) {
         JournalEnd end = storage.getJournalEnd();
         JournalEnd syncedEnd = storage.getReachedEnd(state.isRecovering());
+        List<Long> parentIds = state.getParentHistoryIds();
+        DirectBuffer payload = HistoryIds.encodePayload(parentIds);
         connection
-                .append(statusEncoder)
+                .append(statusEncoder, payload, 0, payload.capacity())
                 .epoch(state.getEpoch())
                 .role(state.getRole())
                 .lastEpoch(end.lastEpoch())
@@ -276,7 +282,9 @@ final class ReplicaProtocol implements PeerSet.Handler {
                 .hasHistory(Booleans.encode(hasHistory()))
                 .diskHeadroomPercent(storage.getDiskHeadroomPercent())
                 .putHistoryIds(
-                        storage.getHistoryChain().getLastId(), state.getVotedHistoryId(), state.getParentHistoryId())
+                        storage.getHistoryChain().getLastId(),
+                        state.getVotedHistoryId(),
+                        parentIds.isEmpty() ? History.NO_ID : parentIds.get(0))
                 .priority(computeAnnouncedPriority())
                 .sentNs(loop.getNowNs())
                 .echoedNs(echoedNs)

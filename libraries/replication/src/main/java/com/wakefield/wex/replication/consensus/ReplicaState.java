@@ -1,5 +1,7 @@
 package com.wakefield.wex.replication.consensus;
 
+import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
@@ -21,6 +23,9 @@ import java.util.List;
 public final class ReplicaState implements AutoCloseable {
     public static final String FILE_NAME = "epoch";
 
+    /** Nearly all that fit the file's one sector. */
+    private static final int MAX_PARENT_COUNT = 48;
+
     private final ReplicaOptions options;
 
     private final Worker worker;
@@ -34,7 +39,7 @@ public final class ReplicaState implements AutoCloseable {
     private long knownCopyBits;
     private long externalEpoch;
     private long votedHistoryId;
-    private long parentHistoryId;
+    private List<Long> parentHistoryIds = List.of();
     private long epoch;
     private long fileEpoch;
     private long storeDurationNs;
@@ -55,7 +60,7 @@ public final class ReplicaState implements AutoCloseable {
         this.worker = loop.createWorker("epoch-writer");
         this.clock = loop.getClock();
         this.onEpochChange = onEpochChange;
-        long[] stored = ValueFile.read(disk, FILE_NAME, 7 + generations.length);
+        long[] stored = ValueFile.read(disk, FILE_NAME, 6 + generations.length + MAX_PARENT_COUNT);
         epoch = Math.max(stored[0], storage.getJournalEnd().lastEpoch());
         // In a directory that has survived, an empty journal is unsynced, unreadable or damaged. The last two can be
         // undone without a recovery, and synced-end shows them.
@@ -77,7 +82,10 @@ public final class ReplicaState implements AutoCloseable {
                 storage.getExternalSavedEnd().getInitialEntry().end().lastEpoch();
         externalEpoch = Math.min(stored[4 + generations.length], recordedEpoch);
         votedHistoryId = stored[5 + generations.length];
-        parentHistoryId = stored[6 + generations.length];
+        parentHistoryIds = Arrays.stream(stored, 6 + generations.length, stored.length)
+                .filter(id -> id != History.NO_ID)
+                .boxed()
+                .toList();
         knownCopyBits = stored[3 + generations.length];
         Arrays.setAll(
                 generations,
@@ -214,15 +222,19 @@ public final class ReplicaState implements AutoCloseable {
         return votedHistoryId;
     }
 
-    /** Returns the ID of the history that {@link #getVotedHistoryId} was to follow. */
-    long getParentHistoryId() {
-        return parentHistoryId;
+    /** Returns the last history of each journal that has had this replica's vote for a new one, newest first. */
+    List<Long> getParentHistoryIds() {
+        return parentHistoryIds;
     }
 
     /** Adopts {@code newEpoch} as a vote for a new history. {@link #isStored} then waits for a sync in any mode. */
     void voteForHistory(long newEpoch, long historyId, long parentId) {
         votedHistoryId = historyId;
-        parentHistoryId = parentId;
+        parentHistoryIds = Stream.concat(Stream.of(parentId), parentHistoryIds.stream())
+                .filter(id -> id != History.NO_ID)
+                .distinct()
+                .limit(MAX_PARENT_COUNT)
+                .toList();
         fileEpoch = Math.max(fileEpoch, newEpoch);
         store(true);
         adoptEpoch(newEpoch);
@@ -298,7 +310,7 @@ public final class ReplicaState implements AutoCloseable {
     }
 
     private long[] getFileValues() {
-        return new long[] {
+        long[] values = {
             fileEpoch,
             generations[0],
             generations[1],
@@ -307,9 +319,11 @@ public final class ReplicaState implements AutoCloseable {
             recoveredDirectoryId,
             knownCopyBits,
             externalEpoch,
-            votedHistoryId,
-            parentHistoryId
+            votedHistoryId
         };
+        return LongStream.concat(
+                        Arrays.stream(values), parentHistoryIds.stream().mapToLong(Long::longValue))
+                .toArray();
     }
 
     /** A sync would delay this replica's next vote on a slow disk. */

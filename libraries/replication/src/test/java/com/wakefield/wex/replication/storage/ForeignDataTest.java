@@ -361,13 +361,7 @@ class ForeignDataTest {
     void shouldElectAJournalWhoseLastHistoryThePeersKnowOnlyFromTheirVotes() {
         replicaSet.saveInputs(3);
         long oldHistoryId = replicaSet.waitForPrimary().getLastEntry().getHistoryId();
-        replicas.forEach(TestReplica::crash);
-        replicas.forEach(TestReplica::start);
-        replicaSet.waitUntil(() -> replicas.stream().anyMatch(ForeignDataTest::hasWonElection));
-        TestReplica winner = replicas.stream()
-                .filter(ForeignDataTest::hasWonElection)
-                .findFirst()
-                .orElseThrow();
+        TestReplica winner = restartUntilElectionIsWon();
         long historyId = winner.getLastEntry().getHistoryId();
         replicas.stream().filter(replica -> replica != winner).forEach(TestReplica::losePower);
         replicaSet.finishBackgroundWork();
@@ -376,6 +370,29 @@ class ForeignDataTest {
 
         replicaSet.assertConvergence();
         assertThat(winner.getLastEntry().historyIds()).hasSize(3).startsWith(oldHistoryId, historyId);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 10})
+    void shouldElectAJournalWhoseLastHistoryPrecedesSeveralInterruptedColdStarts(int interruptedCount) {
+        replicaSet.saveInputs(3);
+        replicaSet.finishBackgroundWork();
+        TestReplica winner = restartUntilElectionIsWon();
+        List<TestReplica> voters = replicas.stream().filter(replica -> replica != winner).toList();
+        voters.get(0).losePower();
+        replicaSet.saveInputs(1);
+        replicaSet.finishBackgroundWork();
+        for (int count = 0; count < interruptedCount; count++) {
+            assertThat(restartUntilElectionIsWon()).isSameAs(winner);
+            voters.forEach(TestReplica::losePower);
+            replicaSet.finishBackgroundWork();
+        }
+        winner.crash();
+        winner.getDisk().wipe();
+
+        replicaSet.restartAll();
+
+        replicaSet.assertConvergence();
     }
 
     @Test
@@ -415,6 +432,13 @@ class ForeignDataTest {
             replicaSet.saveInputs(20);
             replicaSet.finishBackgroundWork();
         });
+    }
+
+    private TestReplica restartUntilElectionIsWon() {
+        replicas.forEach(TestReplica::crash);
+        replicas.forEach(TestReplica::start);
+        replicaSet.waitUntil(() -> replicas.stream().anyMatch(ForeignDataTest::hasWonElection));
+        return replicas.stream().filter(ForeignDataTest::hasWonElection).findFirst().orElseThrow();
     }
 
     private static boolean hasWonElection(TestReplica replica) {
