@@ -14,14 +14,12 @@ import com.wakefield.wex.config.market.Listing;
 import com.wakefield.wex.config.market.MarketCommand;
 import com.wakefield.wex.config.market.RenamedSymbolsFile;
 import com.wakefield.wex.config.text.Names;
-import com.wakefield.wex.protocol.control.SessionRules;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.NodeIdentity;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -241,19 +239,6 @@ public record ClusterConfig(
         members.forEach(rules -> rulesByMember.put(rules.member(), rules));
         accounts.forEach(account -> rulesByMember.computeIfAbsent(account.member(), MemberRules::createDefault));
         return rulesByMember;
-    }
-
-    /** Returns what the matchers enforce, by trading session. */
-    public Map<Integer, SessionRules> getSessionRules() {
-        Map<String, MemberRules> rulesByMember = getMemberRules();
-        Map<Integer, SessionRules> rulesBySession = new LinkedHashMap<>();
-        for (Account account : accounts) {
-            if (account.protocol().isTrading()) {
-                MemberRules rules = Objects.requireNonNull(rulesByMember.get(account.member()));
-                rulesBySession.put(account.session(), rules.toSessionRules());
-            }
-        }
-        return rulesBySession;
     }
 
     /** Returns the name of the replica set that {@code node} belongs to or follows, or an empty string. */

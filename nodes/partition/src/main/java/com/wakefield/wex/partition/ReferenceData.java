@@ -1,5 +1,7 @@
 package com.wakefield.wex.partition;
 
+import java.util.TreeSet;
+import org.agrona.collections.Int2ObjectHashMap;
 import static com.wakefield.wex.protocol.MarketRules.MAX_SYMBOLS_PER_PARTITION;
 
 import com.wakefield.wex.config.ClusterConfig;
@@ -32,7 +34,7 @@ import org.agrona.DirectBuffer;
  * What a configuration says about one partition. Its primary journals the differences from its matcher, and commands
  * use the same comparison to refuse a change before they publish it.
  */
-public record ReferenceData(ClusterConfig config, int partition, Map<Integer, SessionRules> rulesBySession) {
+public record ReferenceData(ClusterConfig config, int partition, SessionRulesTable sessionRules) {
     /** When a matcher can adopt what the files say. */
     public enum Constraint {
         NONE(""),
@@ -61,7 +63,7 @@ public record ReferenceData(ClusterConfig config, int partition, Map<Integer, Se
 
     /** This takes milliseconds, as does {@link #listDifferences}, so a running replica calls both on a worker. */
     public static ReferenceData extract(ClusterConfig config, int partition) {
-        return new ReferenceData(config, partition, config.getSessionRules());
+        return new ReferenceData(config, partition, new SessionRulesTable(config));
     }
 
     /**
@@ -111,7 +113,7 @@ public record ReferenceData(ClusterConfig config, int partition, Map<Integer, Se
                     .forEach(listing -> inputs.add(encodeSymbolRules(listing)));
         }
         for (Account account : config.accounts()) {
-            SessionRules rules = rulesBySession.get(account.session());
+            SessionRules rules = sessionRules.findRules(account);
             SessionRules oldRules = engine.findSessionRules(account.session());
             if (rules != null && oldRules == null) {
                 inputs.addAll(encodeSession(account, rules));
@@ -212,10 +214,10 @@ public record ReferenceData(ClusterConfig config, int partition, Map<Integer, Se
     }
 
     private void compareSessions(PartitionStatus status, List<Difference> differences) {
-        Map<Integer, SessionRules> journaledRules = new LinkedHashMap<>();
+        Map<Integer, SessionRules> journaledRules = new Int2ObjectHashMap<>();
         status.sessions().forEach(session -> journaledRules.put(session.session(), session.rules()));
         for (Account account : config.accounts()) {
-            SessionRules rules = rulesBySession.get(account.session());
+            SessionRules rules = sessionRules.findRules(account);
             SessionRules oldRules = journaledRules.remove(account.session());
             if (oldRules != null && (rules == null || rules.memberId() != oldRules.memberId())) {
                 differences.add(new Difference(
@@ -230,8 +232,8 @@ public record ReferenceData(ClusterConfig config, int partition, Map<Integer, Se
                         encodeSession(account, rules)));
             }
         }
-        journaledRules.keySet().removeAll(config.removedSessions().keySet());
-        for (int session : journaledRules.keySet()) {
+        config.removedSessions().keySet().forEach(journaledRules::remove);
+        for (int session : new TreeSet<>(journaledRules.keySet())) {
             differences.add(new Difference(
                     "session " + session + " was deleted from " + CredentialsFile.NAME
                             + " without 'wex admin remove-member'",

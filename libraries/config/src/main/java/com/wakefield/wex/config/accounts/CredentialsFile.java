@@ -1,5 +1,6 @@
 package com.wakefield.wex.config.accounts;
 
+import com.wakefield.wex.config.csv.RowInterner;
 import com.wakefield.wex.config.csv.CsvReader;
 import com.wakefield.wex.config.csv.CsvText;
 import com.wakefield.wex.config.text.EnumNames;
@@ -17,6 +18,7 @@ public final class CredentialsFile {
     public static final String NAME = "credentials.csv";
 
     private static final String[] COLUMNS = {"session", "member", "protocol", "username", "password"};
+    private static final RowInterner<Account> INTERNER = new RowInterner<>();
 
     private CredentialsFile() {}
 
@@ -27,13 +29,13 @@ public final class CredentialsFile {
                 Account account = readAccount(csv);
                 csv.requireUnique("session " + account.session());
                 csv.requireUnique("username " + account.credentials().username().toLowerCase(Locale.ROOT));
-                accounts.add(account);
+                accounts.add(INTERNER.internRow(account));
             }
         }
         if (accounts.isEmpty()) {
             throw new InputException(file, "expected at least one account");
         }
-        return accounts;
+        return INTERNER.retainRows(accounts);
     }
 
     public static void write(Path file, List<Account> accounts) {

@@ -32,8 +32,8 @@ public record MemberRules(
         return UUID.nameUUIDFromBytes(member.getBytes(UTF_8)).getLeastSignificantBits() >>> 1;
     }
 
-    /** Returns the rules that the matchers enforce. The gateways apply the others. */
-    public SessionRules toSessionRules() {
-        return new SessionRules(getMemberId(), maxOrderQuantity, maxOrderNotional, selfTradePrevention);
+    /** Returns the rules that the matchers enforce. The gateways apply the others. See {@link #getMemberId}. */
+    public SessionRules toSessionRules(long memberId) {
+        return new SessionRules(memberId, maxOrderQuantity, maxOrderNotional, selfTradePrevention);
     }
 }

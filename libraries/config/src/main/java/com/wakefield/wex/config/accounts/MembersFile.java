@@ -1,5 +1,7 @@
 package com.wakefield.wex.config.accounts;
 
+import com.wakefield.wex.config.csv.RowInterner;
+import org.agrona.collections.ObjectHashSet;
 import com.wakefield.wex.config.csv.CsvReader;
 import com.wakefield.wex.config.csv.CsvText;
 import com.wakefield.wex.config.text.EnumNames;
@@ -38,6 +40,8 @@ public final class MembersFile {
         SelfTradePrevention.CANCEL_BOTH
     };
 
+    private static final RowInterner<MemberRules> INTERNER = new RowInterner<>();
+
     private MembersFile() {}
 
     /**
@@ -48,7 +52,7 @@ public final class MembersFile {
         if (Files.notExists(file)) {
             return members;
         }
-        Set<String> knownMembers = accounts.stream().map(Account::member).collect(Collectors.toSet());
+        Set<String> knownMembers = accounts.stream().map(Account::member).collect(Collectors.toCollection(ObjectHashSet::new));
         try (CsvReader csv = CsvReader.open(file, MEMBER)) {
             csv.rejectOtherColumns(COLUMNS);
             while (csv.nextRow()) {
@@ -57,13 +61,13 @@ public final class MembersFile {
                     throw csv.createError("member " + rules.member() + " has no account in " + CredentialsFile.NAME);
                 }
                 csv.requireUnique("member " + rules.member());
-                members.add(rules);
+                members.add(INTERNER.internRow(rules));
             }
         }
         if (members.isEmpty()) {
             throw new InputException(file, "has a header but no rows; to remove all members' limits, delete the file");
         }
-        return members;
+        return INTERNER.retainRows(members);
     }
 
     /** Writes {@code file}, or deletes it if there are no {@code members}. */

@@ -7,10 +7,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -44,7 +42,7 @@ public final class CsvReader implements AutoCloseable {
     private final CsvHeader header;
     private final CSVParser parser;
     private final Iterator<CSVRecord> records;
-    private final Map<String, Long> lineNumbersByKey = new HashMap<>();
+    private final UniqueKeys keys = new UniqueKeys();
     private String[] values = {};
 
     private CsvReader(Path file, BufferedReader reader, List<String> requiredColumns) throws IOException {
@@ -188,8 +186,8 @@ public final class CsvReader implements AutoCloseable {
 
     /** Fails if an earlier row has passed the same {@code key}, such as {@code symbol ACME}. */
     public void requireUnique(String key) {
-        Long firstLineNumber = lineNumbersByKey.put(key, getLineNumber());
-        if (firstLineNumber != null) {
+        long firstLineNumber = keys.putIfAbsent(key, getLineNumber());
+        if (firstLineNumber != UniqueKeys.ABSENT) {
             throw createError(key + " is already used on line " + firstLineNumber);
         }
     }

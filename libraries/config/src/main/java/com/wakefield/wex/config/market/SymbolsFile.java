@@ -1,5 +1,6 @@
 package com.wakefield.wex.config.market;
 
+import com.wakefield.wex.config.csv.RowInterner;
 import static com.wakefield.wex.protocol.MarketRules.MAX_SYMBOLS_PER_PARTITION;
 
 import com.wakefield.wex.config.cluster.NodeConfig;
@@ -26,6 +27,7 @@ public final class SymbolsFile {
     public static final String NAME = "symbols.csv";
 
     private static final Pattern PERCENT = Pattern.compile("(100(\\.0+)?|\\d{1,2}(\\.\\d{1,2}0*)?) ?%?");
+    private static final RowInterner<Listing> INTERNER = new RowInterner<>();
 
     private SymbolsFile() {}
 
@@ -126,12 +128,12 @@ public final class SymbolsFile {
             boolean isPinned = partition != NodeConfig.NO_PARTITION
                     && !csv.isEmpty(pinnedColumn)
                     && csv.parseValue(pinnedColumn, SymbolsFile::parsePinned);
-            listings.add(new Listing(symbol, price, weight, partition, collar, tier, isPinned));
+            listings.add(INTERNER.internRow(new Listing(symbol, price, weight, partition, collar, tier, isPinned)));
         }
         if (listings.stream().noneMatch(listing -> listing.weight() > 0)) {
             throw new InputException(file, "expected at least one symbol with a weight above 0");
         }
-        return listings;
+        return INTERNER.retainRows(listings);
     }
 
     private static boolean parsePinned(String text) {
