@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-**Found by.** Seed 16711 of the simulator, within the fault model.
+**Found by.** Seed 16711 of the simulator, and 225903 with auctions, within the fault model.
 
 **Symptom.** The partition elects no primary, and logs `neither peer has recorded history`. No entry is lost.
 

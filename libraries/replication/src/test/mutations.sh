@@ -208,6 +208,9 @@ test=replication.storage.ForeignDataTest#shouldElectAJournalWhoseLastHistoryTheP
 test=replication.storage.ForeignDataTest#shouldElectAJournalWhoseLastHistoryPrecedesSeveralInterruptedColdStarts \
   define_mutation forget-earlier-parent-histories ReplicaState \
   '.limit(MAX_PARENT_COUNT)' '.limit(1)'
+test=replication.storage.NextDayTest#shouldResumeADayOfTwoReplicasAfterDamageToTheJournalAndTheVoteOfOne \
+  define_mutation refuse-a-first-history-after-damage ColdElectionGuard \
+  'status.hasNoJournalOrVote()' 'false'
 test=replication.consensus.RollbackTest#shouldHaltWhateverTheEpochOfTheLostEntry \
   define_mutation ignore-the-history-of-a-seen-entry SavedEntry \
   'index.getHistoryChain().getIdAt(end.lastEpoch()) == getHistoryId()' 'true'

@@ -160,9 +160,11 @@ final class ColdElectionGuard {
      */
     private Optional<String> findUnknownHistory(List<Peer.Status> statuses) {
         HistoryChain chain = storage.getHistoryChain();
-        // Two replicas can start the day's first history, and one of them may have lost its disk since.
+        // Two replicas can start the day's first history, and one of them may have lost its journal and its vote since.
         boolean mayBeFirstHistory = chain.truncate(1).equals(chain)
-                && statuses.stream().allMatch(status -> status.recordedSavedPosition() <= LogRecord.HEADER_LENGTH);
+                && statuses.stream()
+                        .allMatch(status -> status.recordedSavedPosition() <= LogRecord.HEADER_LENGTH
+                                || status.hasNoJournalOrVote());
         boolean isKnown = mayBeFirstHistory
                 || storage.hasPendingRecovery()
                 || statuses.stream().anyMatch(status -> status.hasRecordedHistory(chain.getLastId()));

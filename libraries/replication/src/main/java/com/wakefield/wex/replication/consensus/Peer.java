@@ -1,5 +1,6 @@
 package com.wakefield.wex.replication.consensus;
 
+import com.wakefield.wex.protocol.history.History;
 import static java.util.Objects.requireNonNull;
 
 import com.wakefield.wex.protocol.Booleans;
@@ -33,6 +34,10 @@ final class Peer {
             List<Long> parentHistoryIds) {
         boolean hasRecordedHistory(long historyId) {
             return historyIds.contains(historyId) || parentHistoryIds.contains(historyId);
+        }
+
+        boolean hasNoJournalOrVote() {
+            return journalEnd.position() == 0 && historyIds.stream().allMatch(id -> id == History.NO_ID);
         }
     }
 

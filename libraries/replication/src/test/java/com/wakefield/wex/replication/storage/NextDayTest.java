@@ -1,5 +1,6 @@
 package com.wakefield.wex.replication.storage;
 
+import com.wakefield.wex.replication.consensus.ReplicaState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.cluster.ClusterDay;
@@ -45,6 +46,23 @@ class NextDayTest {
 
         replicaSet.assertConvergence();
         assertThat(absentReplica.getDataRoot().listEntries()).containsExactly("20270108");
+    }
+
+    @Test
+    void shouldResumeADayOfTwoReplicasAfterDamageToTheJournalAndTheVoteOfOne() {
+        absentReplica.crash();
+        replicaSet.setDay(SECOND_DAY);
+        runningReplicas.forEach(TestReplica::enterCurrentDay);
+        replicaSet.saveInputs(5);
+        replicaSet.finishBackgroundWork();
+        runningReplicas.forEach(TestReplica::crash);
+        TestReplica damagedReplica = runningReplicas.get(0);
+        damagedReplica.listFiles("journal-.*").forEach(damagedReplica.getDisk()::delete);
+        damagedReplica.getDisk().flipBit(ReplicaState.FILE_NAME, 0, 0);
+
+        replicas.forEach(TestReplica::start);
+
+        replicaSet.assertConvergence();
     }
 
     @Test
