@@ -1,7 +1,5 @@
 package com.wakefield.wex.partition;
 
-import java.util.TreeSet;
-import org.agrona.collections.Int2ObjectHashMap;
 import static com.wakefield.wex.protocol.MarketRules.MAX_SYMBOLS_PER_PARTITION;
 
 import com.wakefield.wex.config.ClusterConfig;
@@ -28,7 +26,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeSet;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * What a configuration says about one partition. Its primary journals the differences from its matcher, and commands

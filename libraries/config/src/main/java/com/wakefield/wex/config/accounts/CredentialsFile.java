@@ -1,8 +1,8 @@
 package com.wakefield.wex.config.accounts;
 
-import com.wakefield.wex.config.csv.RowInterner;
 import com.wakefield.wex.config.csv.CsvReader;
 import com.wakefield.wex.config.csv.CsvText;
+import com.wakefield.wex.config.csv.RowInterner;
 import com.wakefield.wex.config.text.EnumNames;
 import com.wakefield.wex.config.text.InputException;
 import com.wakefield.wex.config.text.TextFiles;

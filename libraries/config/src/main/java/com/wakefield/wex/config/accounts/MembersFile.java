@@ -1,9 +1,8 @@
 package com.wakefield.wex.config.accounts;
 
-import com.wakefield.wex.config.csv.RowInterner;
-import org.agrona.collections.ObjectHashSet;
 import com.wakefield.wex.config.csv.CsvReader;
 import com.wakefield.wex.config.csv.CsvText;
+import com.wakefield.wex.config.csv.RowInterner;
 import com.wakefield.wex.config.text.EnumNames;
 import com.wakefield.wex.config.text.InputException;
 import com.wakefield.wex.config.text.TextFiles;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.agrona.IoUtil;
+import org.agrona.collections.ObjectHashSet;
 
 /** members.csv: one {@link MemberRules} a row. The file, and every column but {@code member}, is optional. */
 public final class MembersFile {
@@ -52,7 +52,8 @@ public final class MembersFile {
         if (Files.notExists(file)) {
             return members;
         }
-        Set<String> knownMembers = accounts.stream().map(Account::member).collect(Collectors.toCollection(ObjectHashSet::new));
+        Set<String> knownMembers =
+                accounts.stream().map(Account::member).collect(Collectors.toCollection(ObjectHashSet::new));
         try (CsvReader csv = CsvReader.open(file, MEMBER)) {
             csv.rejectOtherColumns(COLUMNS);
             while (csv.nextRow()) {

@@ -1,10 +1,10 @@
 package com.wakefield.wex.config.market;
 
-import com.wakefield.wex.config.csv.RowInterner;
 import static com.wakefield.wex.protocol.MarketRules.MAX_SYMBOLS_PER_PARTITION;
 
 import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.csv.CsvReader;
+import com.wakefield.wex.config.csv.RowInterner;
 import com.wakefield.wex.config.text.InputException;
 import com.wakefield.wex.config.text.Names;
 import com.wakefield.wex.config.text.TextFiles;

@@ -1,11 +1,11 @@
 package com.wakefield.wex.replication.consensus;
 
-import com.wakefield.wex.protocol.history.History;
 import static java.util.Objects.requireNonNull;
 
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.codec.PeerStatusDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.protocol.history.History;
 import com.wakefield.wex.replication.ReplicaOptions;
 import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.replication.storage.Applier;

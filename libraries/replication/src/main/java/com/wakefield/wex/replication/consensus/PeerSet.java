@@ -1,12 +1,12 @@
 package com.wakefield.wex.replication.consensus;
 
-import com.wakefield.wex.protocol.history.HistoryIds;
 import static java.util.Objects.requireNonNull;
 
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
 import com.wakefield.wex.protocol.codec.PeerStatusDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
+import com.wakefield.wex.protocol.history.HistoryIds;
 import com.wakefield.wex.replication.ReplicaOptions;
 import com.wakefield.wex.replication.follower.FollowerOptions;
 import com.wakefield.wex.transport.Acceptor;

@@ -1,9 +1,5 @@
 package com.wakefield.wex.replication.consensus;
 
-import java.util.List;
-import com.wakefield.wex.protocol.history.History;
-import org.agrona.DirectBuffer;
-import com.wakefield.wex.protocol.history.HistoryIds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.wakefield.wex.protocol.Booleans;
@@ -27,6 +23,8 @@ import com.wakefield.wex.protocol.codec.SnapshotRequestDecoder;
 import com.wakefield.wex.protocol.codec.UnconfirmedEntryDecoder;
 import com.wakefield.wex.protocol.codec.VoteRequestDecoder;
 import com.wakefield.wex.protocol.codec.VoteResponseDecoder;
+import com.wakefield.wex.protocol.history.History;
+import com.wakefield.wex.protocol.history.HistoryIds;
 import com.wakefield.wex.replication.ReplicaListener;
 import com.wakefield.wex.replication.ReplicaOptions;
 import com.wakefield.wex.replication.log.JournalEnd;
@@ -36,6 +34,8 @@ import com.wakefield.wex.replication.storage.Storage;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.disk.Disk;
+import java.util.List;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The side of a {@link Replica} that faces its peers: polls the parts of the protocol and routes messages to them. */

@@ -1,7 +1,5 @@
 package com.wakefield.wex.replication.consensus;
 
-import java.util.stream.Stream;
-import java.util.stream.LongStream;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
@@ -18,6 +16,8 @@ import com.wakefield.wex.transport.disk.Disk;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** The protocol variables that all parts of a replica share. The epoch and the generations are stored in a file. */
 public final class ReplicaState implements AutoCloseable {

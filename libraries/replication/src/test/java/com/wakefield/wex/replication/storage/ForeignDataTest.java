@@ -378,7 +378,8 @@ class ForeignDataTest {
         replicaSet.saveInputs(3);
         replicaSet.finishBackgroundWork();
         TestReplica winner = restartUntilElectionIsWon();
-        List<TestReplica> voters = replicas.stream().filter(replica -> replica != winner).toList();
+        List<TestReplica> voters =
+                replicas.stream().filter(replica -> replica != winner).toList();
         voters.get(0).losePower();
         replicaSet.saveInputs(1);
         replicaSet.finishBackgroundWork();
@@ -438,7 +439,10 @@ class ForeignDataTest {
         replicas.forEach(TestReplica::crash);
         replicas.forEach(TestReplica::start);
         replicaSet.waitUntil(() -> replicas.stream().anyMatch(ForeignDataTest::hasWonElection));
-        return replicas.stream().filter(ForeignDataTest::hasWonElection).findFirst().orElseThrow();
+        return replicas.stream()
+                .filter(ForeignDataTest::hasWonElection)
+                .findFirst()
+                .orElseThrow();
     }
 
     private static boolean hasWonElection(TestReplica replica) {

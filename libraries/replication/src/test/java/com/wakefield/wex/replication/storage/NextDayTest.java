@@ -1,6 +1,5 @@
 package com.wakefield.wex.replication.storage;
 
-import com.wakefield.wex.replication.consensus.ReplicaState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.cluster.ClusterDay;
@@ -9,6 +8,7 @@ import com.wakefield.wex.replication.TestReplica;
 import com.wakefield.wex.replication.TestReplicaSet;
 import com.wakefield.wex.replication.TestStateMachine;
 import com.wakefield.wex.replication.log.DerivedOutput;
+import com.wakefield.wex.replication.consensus.ReplicaState;
 import com.wakefield.wex.replication.log.LogVerifier;
 import com.wakefield.wex.replication.metadata.IdentityFile;
 import com.wakefield.wex.replication.search.StoredState;
