@@ -13,6 +13,6 @@ of the first history. Then replica 0 lost its disk, so the best journal was repl
 **Fix.** A voter keeps the parent of each of its votes, not only of the last. A history that is in a journal becomes the parent of the next cold vote, which all three replicas give. The `epoch` file has the newest 48
 distinct parents, and `PeerStatus` carries them. Elections that write no entry add none. Accepting a candidate whose last vote a peer shares would be smaller, but would elect a copy's replica that has recovered there without voting.
 
-**Test.** `ForeignDataTest.shouldElectAJournalWhoseLastHistoryPrecedesSeveralInterruptedColdStarts`. It replaces the expected failure that ran the seed.
+**Test.** `ForeignDataTest.shouldElectAJournalWhoseLastHistoryPrecedesSeveralInterruptedColdStarts` and `ColdElectionScenarioTest`.
 
 **Cost.** 8 bytes in each heartbeat for each of the day's cold starts. The refusal remains if 49 cold starts in a row each reach only their primary's journal, and that disk is then lost.

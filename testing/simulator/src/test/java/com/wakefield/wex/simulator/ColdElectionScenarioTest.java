@@ -6,7 +6,6 @@ import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.replication.consensus.Replica;
 import com.wakefield.wex.simulator.cluster.ClusterNode;
 import com.wakefield.wex.simulator.cluster.RunLog;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.node.Node;
 import java.time.Duration;
@@ -29,7 +28,6 @@ class ColdElectionScenarioTest {
     private final List<ClusterNode> replicas = exchange.getCluster().getReplicas(0);
 
     @Test
-    @ExpectedFailure(bug = 617, message = "neither peer has recorded history")
     void shouldElectAPrimaryAfterThreeInterruptedColdElectionsAndALostDisk() {
         exchange.waitUntilRecovered();
         simulation.runFor(Duration.ofSeconds(1));
