@@ -3,7 +3,11 @@ package com.wakefield.wex.partition;
 import static com.wakefield.wex.protocol.MarketRules.MAX_SYMBOLS_PER_PARTITION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import com.wakefield.wex.config.ClusterConfig;
+import com.wakefield.wex.config.accounts.AccessProtocol;
+import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.config.accounts.CredentialsFile;
 import com.wakefield.wex.config.cluster.ClusterSettings;
 import com.wakefield.wex.config.cluster.NodeCounts;
 import com.wakefield.wex.config.cluster.NodePlanner;
@@ -13,8 +17,14 @@ import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.auction.HaltReason;
+import com.wakefield.wex.testsupport.ExpectedFailure;
+import com.wakefield.wex.transport.Credentials;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -70,5 +80,26 @@ class ReferenceDataTest {
         assertThat(ReferenceData.extract(config, 0).listDifferences(status))
                 .extracting(difference -> difference.isApplicable(MarketStatus.CLOSED))
                 .containsExactly(isApplicable);
+    }
+
+    @Test
+    @ExpectedFailure(bug = 848, message = "the bytes that a reload allocates")
+    void shouldReloadUnchangedAccountsWithoutFillingTheYoungGeneration(@TempDir Path directory) {
+        Path file = directory.resolve(CredentialsFile.NAME);
+        CredentialsFile.write(
+                file,
+                IntStream.rangeClosed(1, 60_000)
+                        .mapToObj(session -> new Account(
+                                session, "m" + session, AccessProtocol.NATIVE, new Credentials("u" + session, "p")))
+                        .toList());
+        CredentialsFile.read(file);
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+        CredentialsFile.read(file);
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+                .as("the bytes that a reload allocates")
+                .isLessThan(16 << 20);
     }
 }
