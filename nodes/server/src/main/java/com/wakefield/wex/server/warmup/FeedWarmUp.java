@@ -23,6 +23,7 @@ import com.wakefield.wex.transport.system.FileSystemDisk;
 import com.wakefield.wex.transport.system.LoopbackNetwork;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -57,10 +58,12 @@ public final class FeedWarmUp {
     /**
      * Blocks for a few seconds. {@code directory} is created and deleted; log output is discarded meanwhile.
      *
+     * @param startTimeout for the first book
      * @return the number of books that the private subscribers received
      */
-    public static long run(Path directory, ClusterConfig realConfig) {
-        return WarmUpCluster.runWithoutLogging(directory, () -> new FeedWarmUp(realConfig).runFeed(directory));
+    public static long run(Path directory, ClusterConfig realConfig, Duration startTimeout) {
+        return WarmUpCluster.runWithoutLogging(
+                directory, () -> new FeedWarmUp(realConfig).runFeed(directory, startTimeout));
     }
 
     /** Returns whether {@code node} is a publisher that restarts while no other one of its partition is listening. */
@@ -71,7 +74,7 @@ public final class FeedWarmUp {
                                 .noneMatch(sibling -> BlockingProbe.isListening(sibling, CONNECT_TIMEOUT_MS));
     }
 
-    private long runFeed(Path directory) {
+    private long runFeed(Path directory, Duration startTimeout) {
         WarmUpJournal journal = new WarmUpJournal(loop, config);
         Node publisher = new PublisherNode(
                 loop,
@@ -92,7 +95,12 @@ public final class FeedWarmUp {
                 journal.sendEntry(loop.getClock().getWallClockNs());
                 loop.runOnce(0);
             };
-            new WarmUpRounds(loop.getClock()).runUntilCompiled(iteration, () -> bookCount >= MIN_BOOK_COUNT);
+            WarmUpRounds rounds = new WarmUpRounds(loop.getClock());
+            long startDeadlineNs = loop.refreshTime() + startTimeout.toNanos();
+            while (bookCount == 0 && loop.getNowNs() < startDeadlineNs) {
+                iteration.run();
+            }
+            rounds.runUntilCompiled(iteration, () -> bookCount >= MIN_BOOK_COUNT);
         }
         return bookCount;
     }

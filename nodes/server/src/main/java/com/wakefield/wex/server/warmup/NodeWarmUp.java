@@ -14,6 +14,7 @@ import com.wakefield.wex.replication.StateMachine;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.disk.Disk;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.HdrHistogram.Histogram;
@@ -29,6 +30,9 @@ import org.slf4j.LoggerFactory;
 public record NodeWarmUp(ClusterConfig config, NodeConfig node, Path dataDirectory, Function<Path, Disk> diskFactory) {
     private static final Logger LOG = LoggerFactory.getLogger(NodeWarmUp.class);
 
+    /** A node starts cold if its private cluster has delivered nothing by then. */
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(10);
+
     /** Compiles the node's code. */
     public void run(@Nullable Executor matcherExecutor) {
         if (!handlesOrders() && FeedWarmUp.wouldExtendOutage(dataDirectory, config, node)) {
@@ -37,17 +41,18 @@ public record NodeWarmUp(ClusterConfig config, NodeConfig node, Path dataDirecto
         }
         preloadClasses();
         if (handlesOrders()) {
-            long reportCount = OrderPathWarmUp.run(getDirectory(), diskFactory, config, node.kind(), matcherExecutor);
+            long reportCount = OrderPathWarmUp.run(
+                    getDirectory(), diskFactory, config, node.kind(), matcherExecutor, START_TIMEOUT);
             LOG.info("warmed up with {} reports", reportCount);
         } else {
-            LOG.info("warmed up with {} books", FeedWarmUp.run(getDirectory(), config));
+            LOG.info("warmed up with {} books", FeedWarmUp.run(getDirectory(), config, START_TIMEOUT));
         }
     }
 
     /** Only loads and links the order path. */
     public void runBriefly() {
         if (handlesOrders()) {
-            OrderPathWarmUp.runBriefly(getDirectory(), diskFactory, config, node.kind());
+            OrderPathWarmUp.runBriefly(getDirectory(), diskFactory, config, node.kind(), START_TIMEOUT);
         }
     }
 

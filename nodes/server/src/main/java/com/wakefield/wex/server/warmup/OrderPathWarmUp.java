@@ -2,7 +2,6 @@ package com.wakefield.wex.server.warmup;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.cluster.NodeCounts;
@@ -11,6 +10,7 @@ import com.wakefield.wex.config.cluster.SettingsTable;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.disk.Disk;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OrderPathWarmUp {
     private static final int BRIEF_REPORT_COUNT = 1_000;
-    private static final long BRIEF_TIMEOUT_NS = SECONDS.toNanos(10);
     private static final long BRIEF_IDLE_NS = MICROSECONDS.toNanos(200);
 
     private static final int FAULT_CYCLE_COUNT = 2;
@@ -62,6 +61,7 @@ public final class OrderPathWarmUp {
      *
      * @param diskFactory opens a directory as the real node will
      * @param kind of the node that is starting; for a FIX gateway, the orders go through FIX gateways
+     * @param startTimeout for the first reports
      * @return the number of events that the private exchange delivered
      */
     public static long run(
@@ -69,9 +69,11 @@ public final class OrderPathWarmUp {
             Function<Path, Disk> diskFactory,
             ClusterConfig realConfig,
             NodeKind kind,
-            @Nullable Executor matcherExecutor) {
+            @Nullable Executor matcherExecutor,
+            Duration startTimeout) {
         ClusterConfig config = createConfig(realConfig, kind, kind == NodeKind.REPLICA ? 1 : 0);
-        return runScript(directory, diskFactory, config, matcherExecutor, OrderPathWarmUp::runUntilCompiled);
+        return runScript(
+                directory, diskFactory, config, matcherExecutor, warmUp -> warmUp.runUntilCompiled(startTimeout));
     }
 
     /**
@@ -79,9 +81,17 @@ public final class OrderPathWarmUp {
      * orders would otherwise wait for that, and exceed the queue limit.
      */
     public static long runBriefly(
-            Path directory, Function<Path, Disk> diskFactory, ClusterConfig realConfig, NodeKind kind) {
+            Path directory,
+            Function<Path, Disk> diskFactory,
+            ClusterConfig realConfig,
+            NodeKind kind,
+            Duration startTimeout) {
         return runScript(
-                directory, diskFactory, createConfig(realConfig, kind, 0), null, OrderPathWarmUp::sendFirstRequests);
+                directory,
+                diskFactory,
+                createConfig(realConfig, kind, 0),
+                null,
+                warmUp -> warmUp.sendFirstRequests(startTimeout));
     }
 
     private static ClusterConfig createConfig(ClusterConfig realConfig, NodeKind kind, int publisherCount) {
@@ -111,17 +121,17 @@ public final class OrderPathWarmUp {
         });
     }
 
-    private void sendFirstRequests() {
-        long endNs = getNowNs() + BRIEF_TIMEOUT_NS;
+    private void sendFirstRequests(Duration timeout) {
+        long endNs = getNowNs() + timeout.toNanos();
         while (clients.getReportCount() < BRIEF_REPORT_COUNT && getNowNs() < endNs) {
             // While the nodes wait for an election or a sync, others on this host need the CPU.
             runIteration(BRIEF_IDLE_NS);
         }
     }
 
-    private void runUntilCompiled() {
+    private void runUntilCompiled(Duration startTimeout) {
         WarmUpRounds rounds = new WarmUpRounds(clientLoop.getClock());
-        sendFirstRequests();
+        sendFirstRequests(startTimeout);
         for (int cycle = 0; cycle < FAULT_CYCLE_COUNT; cycle++) {
             rounds.runRound(() -> runIterationWithFault(nodes::startHandovers));
             nodes.restartPrimaries();

@@ -12,6 +12,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -22,7 +23,7 @@ class FeedWarmUpTest {
 
     @Test
     void shouldDeliverBooksPrivatelyAndLeaveNoFiles(@TempDir Path dataDirectory) {
-        assertThat(FeedWarmUp.run(dataDirectory.resolve("warm-up"), createConfig()))
+        assertThat(FeedWarmUp.run(dataDirectory.resolve("warm-up"), createConfig(), Duration.ofMinutes(10)))
                 .isPositive();
         assertThat(dataDirectory).isEmptyDirectory();
     }

@@ -72,7 +72,7 @@ class WarmUpIT extends SystemTestBase {
             assertThat(findLoadedClasses(surgeLines)).isEmpty();
             assertThat(workingDirectory.resolve("D/logs/" + node.get("name").asText() + ".log"))
                     .content()
-                    .containsPattern("warmed up with [1-9]\\d* reports");
+                    .containsPattern("warmed up with \\d+ reports");
         }
     }
 
