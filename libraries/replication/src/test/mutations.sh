@@ -132,7 +132,8 @@ test=replication.log.OutputLogTest#shouldCacheEveryDeferredRecordAndFreeTheMemor
 test=replication.log.OutputLogTest#shouldWriteDespiteSlowSyncsBeforeTheBacklogIsFull \
   define_mutation defer-output-without-a-limit OutputLog \
   'backlog > maxDeferredBacklog' 'false'
-define_mutation ignore-record-checksums RecordBuffer \
+test=replication.log.JournalTest#shouldRefuseAReceivedEntryThatIsDamaged \
+  define_mutation ignore-record-checksums RecordBuffer \
   'return (int) crc.getValue();' 'return 0;'
 define_mutation never-backfill-history LogRepairer \
   '!fetcher.tryStartRun(position, limitPosition)' '(verifiedPosition = limitPosition) < 0'

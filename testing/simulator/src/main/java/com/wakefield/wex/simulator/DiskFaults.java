@@ -26,6 +26,7 @@ final class DiskFaults {
     private final RandomGenerator random;
     private final UndoSchedule undoSchedule;
     private final Map<String, SimulatedDisk.Image> diskImagesByNode = new HashMap<>();
+    private final Map<String, SimulatedDisk.Image> ownImagesByNode = new HashMap<>();
     private final Set<SimulatedProcess> processesWithFailedSegment = new HashSet<>();
     private long failedSyncStallEndNs;
 
@@ -38,6 +39,9 @@ final class DiskFaults {
     void saveDiskImage(ClusterNode node) {
         if (!node.hasForeignDisk()) {
             diskImagesByNode.put(node.getName(), node.getDisk().createImage());
+        }
+        if (node.hasOwnData()) {
+            ownImagesByNode.put(node.getName(), requireNonNull(diskImagesByNode.get(node.getName())));
         }
     }
 
@@ -52,6 +56,56 @@ final class DiskFaults {
     void rollBackDisk(ClusterNode node) {
         SimulatedDisk.Image image = requireNonNull(diskImagesByNode.get(node.getName()));
         replaceDiskContent(node, disk -> disk.restoreImage(image));
+    }
+
+    void overlayOldCopy(ClusterNode node) {
+        SimulatedDisk.Image image = requireNonNull(diskImagesByNode.get(node.getName()));
+        replaceDiskContent(node, disk -> disk.overlayImage(image));
+    }
+
+    /** Returns one or all pages of a segment to their last image of this day. The node keeps running. */
+    void loseWrites(ClusterNode node) {
+        SimulatedDisk disk = node.getDisk();
+        SimulatedDisk.Image image = ownImagesByNode.get(node.getName());
+        List<String> names =
+                disk.listFiles().stream().filter(name -> name.endsWith(".log")).toList();
+        if (image == null || names.isEmpty()) {
+            return;
+        }
+        node.markDamaged();
+        String name = Choices.pick(random, names);
+        boolean losesAllPages = random.nextBoolean();
+        try (DiskFile file = disk.open(name)) {
+            long lostOffset = random.nextLong(file.getSize() + 1);
+            for (long fileOffset = DiskFile.PAGE_LENGTH;
+                    fileOffset < file.getSize();
+                    fileOffset += DiskFile.PAGE_LENGTH) {
+                if (losesAllPages || lostOffset / DiskFile.PAGE_LENGTH == fileOffset / DiskFile.PAGE_LENGTH) {
+                    RunLog.trace(node.getName(), "reverting the page of " + name + " at offset " + fileOffset);
+                    disk.revertPage(name, fileOffset, image);
+                }
+            }
+        }
+        if (random.nextBoolean()) {
+            undoSchedule.add(node::crash);
+        }
+    }
+
+    /** The archive's link is broken for a while, or the volume is emptied, or both. The node keeps running. */
+    void loseArchive(ClusterNode node) {
+        SimulatedDisk disk = node.getDisk();
+        if (disk.findSubdirectory(SegmentArchiver.DIRECTORY_NAME).isEmpty()) {
+            return;
+        }
+        node.markDamaged();
+        int variant = random.nextInt(3);
+        if (variant > 0) {
+            disk.mountSubdirectory(SegmentArchiver.DIRECTORY_NAME).wipe();
+        }
+        if (variant < 2) {
+            disk.setLinkBroken(SegmentArchiver.DIRECTORY_NAME, true);
+            undoSchedule.add(() -> disk.setLinkBroken(SegmentArchiver.DIRECTORY_NAME, false));
+        }
     }
 
     /** Gives {@code replica} the disk of an earlier day, an earlier cluster or another partition, if there is one. */

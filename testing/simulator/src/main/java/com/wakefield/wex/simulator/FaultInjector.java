@@ -79,6 +79,9 @@ final class FaultInjector {
             case BLOCKED_WRITES -> ((ClusterNode) target).getDisk().stallWrites(30 * drawLatencyNs());
             case FAILED_SYNC -> diskFaults.failNextSync((ClusterNode) target);
             case FAILED_ARCHIVE -> diskFaults.failArchive(((ClusterNode) target).getDisk());
+            case LOST_ARCHIVE -> diskFaults.loseArchive((ClusterNode) target);
+            case LOST_WRITE -> diskFaults.loseWrites((ClusterNode) target);
+            case OVERLAID_COPY -> diskFaults.overlayOldCopy((ClusterNode) target);
             case SLOW_WORKERS -> slowDownWorkers(target.getProcess());
             case SLOW_MACHINE -> slowDownMachine(target.getProcess());
             case FAILOVER ->
@@ -150,8 +153,8 @@ final class FaultInjector {
                     RETRY_AND_RECONNECT -> target.isRunning();
             case POWER_LOSS -> isSyncMode() || mayLoseData(target);
             case REPLICA_SET_POWER_LOSS -> isSyncMode();
-            case EMPTY_DISK, FOREIGN_DISK, BIT_FLIP, DELETED_FILES -> mayLoseData(target);
-            case OLD_DISK -> mayLoseData(target) && diskFaults.hasImage((ClusterNode) target);
+            case EMPTY_DISK, FOREIGN_DISK, BIT_FLIP, DELETED_FILES, LOST_ARCHIVE, LOST_WRITE -> mayLoseData(target);
+            case OLD_DISK, OVERLAID_COPY -> mayLoseData(target) && diskFaults.hasImage((ClusterNode) target);
             case REPLACE_MACHINE -> mayLoseData(target) && target.isRunning();
             default -> true;
         };
@@ -268,7 +271,11 @@ final class FaultInjector {
         }
         exchange.getTraders().forEach(trader -> trader.sendRandomRequests(random.nextInt(3)));
         SimulatedProcess process = primary.getProcess();
-        simulation.schedule(random.nextLong(MILLISECOND_NS), () -> process.resetConnections(1));
+        simulation.schedule(random.nextLong(MILLISECOND_NS), () -> {
+            // The image has the entries that the replica is about to truncate.
+            diskFaults.saveDiskImage(primary);
+            process.resetConnections(1);
+        });
     }
 
     private void blockLink(SupervisedProcess source, SupervisedProcess target) {

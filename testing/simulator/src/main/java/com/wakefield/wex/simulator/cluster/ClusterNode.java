@@ -95,7 +95,7 @@ public final class ClusterNode extends SupervisedProcess {
     }
 
     /** Returns whether the disk is known to be that of the current day and of this partition. */
-    boolean hasOwnData() {
+    public boolean hasOwnData() {
         return !hasForeignDisk
                 && IdentityFile.read(getDisk())
                         .filter(identity -> identity.day().equals(cluster.getDay()))
