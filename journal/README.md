@@ -17,6 +17,10 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [protections](protections.md) | Where collars, limits and self-trade prevention are enforced, and what they cost |
 | [immediate-mass-cancels](immediate-mass-cancels.md) | Keeping orders from trading while a mass cancel removes them, and replaying the earlier rules |
 | [auctions](auctions.md) | When an auction is sequenced, cancels that wait for it, pricing in steps, and the journaled clock |
+| [auction-bounds](auction-bounds.md) | Bounding an auction's duration, its queue and the cost of an imbalance |
+| [auction-screening](auction-screening.md) | Rule 201 and notional limits for orders that wait for an auction |
+| [matcher-memory](matcher-memory.md) | Memory that follows the open orders, for replaced IDs and sessions' lists |
+| [drop-copy-merge](drop-copy-merge.md) | Merging any number of sessions' reports in order and in bounded memory |
 | [hidden-shares](hidden-shares.md) | Reserve and hidden orders and minimum quantities, at no cost to a plain book |
 | [price-bands](price-bands.md) | Limit up-limit down with bounded memory and work |
 | [trade-breaks](trade-breaks.md) | Breaking a trade without a history of trades in the matcher |
@@ -78,6 +82,9 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [day-length](day-length.md) | Restarts, recoveries and exports that took time per message of the day |
 | [partition-recovery](partition-recovery.md) | Resuming a partition that has lost saved entries without reusing numbers |
 | [backup-and-standby](backup-and-standby.md) | One follower for backups and a second site, the consistent cut, promotion and its time, the site token, and the cost to the surge |
+| [promotion](promotion.md) | Proving that a switch is lossless, and ordering its fence with other changes |
+| [lost-days](lost-days.md) | New numbers for the days that only a lost site knows |
+| [full-copies](full-copies.md) | Why a replica is ready only as a full copy |
 
 ## Market data
 
@@ -93,6 +100,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [feed-failover](feed-failover.md) | Failover within a second, and the congestion collapse that it first caused |
 | [fan-out-at-full-size](fan-out-at-full-size.md) | Where a book's time goes through three tiers, and the pauses that made its tail |
 | [feed-margin](feed-margin.md) | Shorter books, and the work that a fault adds to a busy relay |
+| [feed-catch-up](feed-catch-up.md) | One rule for leaving a lagging upstream, and ending the pacing after a slow period |
 | [feed-datagrams](feed-datagrams.md) | Conflated books over UDP, their repair after a loss, and the capacity of an edge relay |
 
 ## Operations

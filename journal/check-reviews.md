@@ -586,3 +586,30 @@ An independent reading of the changes to existing fault and overload tests, the 
 - `LongDayIT` repeats its load until it has the 500 trades that it asserts. The option that it dropped was the default.
 - Bug 21's expected failure passes with its workload and bound. Bug 455's has ten subscribers, and fails at the first move.
 - `SlowMachineTest` runs five times as long on equal machines, and allows half the time for a handover. `wex chaos random` has one more fault, so its seeds draw other runs.
+
+## The first fixes of 0.5.0
+
+Models that had written none of these changes read each existing test, planted bug and checker rule that they changed. They ran none. Tests that are not listed were only extended or adapted to an API.
+
+### Tests that depended on the host's speed
+
+| Change | Verdict | What followed |
+|---|---|---|
+| `WarmUpIT` keeps its class loads; `WarmUpCoverageTest` replaces its count of first compilations | Stricter for methods that one request in 50 calls. **Weaker:** nothing bounds discarded methods, and nothing showed that a node runs its warm-up | `WarmUpIT` asserts the warm-up's log line. Discarded methods stay uncovered |
+| `ChaosIT` passes `--no-speed-limits`; five system tests allow `FEED_CATCH_UP` to fail; `CatchUpScenarioTest` is new | Equal for all other promises. **Weaker:** a subscriber that never catches up passed, no test filled a frozen feed's sockets, and the simulation has no recovery, new day or auction | `MaintenanceIT` waits for a subscriber that has lived through its faults, and `ClientScenarioTest` fills the sockets. The second is not timed after a recovery or across a day |
+| `ConsoleEventsIT` computes rates from scripted samples, and ignores silences | Exact arithmetic. **Weaker** for a rate of 0 during a real restart, and for a stop that is shown as a silence | Accepted |
+| `SilenceDetectorTest` replaces the assertion that a resumed node blames nobody | As strict for the detector, with a planted bug | Accepted |
+
+### Tests that changed with a fix
+
+| Change | Verdict |
+|---|---|
+| `EarlyReadinessTest` and `ListRequestTest` | They asserted bugs 820 and 922. The new cases are stricter |
+| `MemoryPlanTest` | As strict. It records that 4 GiB now hold 3.5 million orders instead of 5 million |
+| `AuctionRulesTest.shouldKeepTheFillsOfASequencedAuctionWhileOtherSymbolsTrade` | As strict |
+| `PromotionScenarioTest`: an interrupted promotion keeps open orders; `StandbyIT` blocks the command before it kills it | Stricter, and deterministic. Only the simulator kills a promotion during its activation |
+| `SimulatedOperator` counts consecutive calls of one operation as one step | **Weaker:** no crash falls between them. It now runs the real ballot |
+| Bug 617's seed became `ColdElectionScenarioTest` | As strict |
+| The simulator's members tolerate a refusal as in use | **Slightly weaker** than needed, since only a drop copy's first process can get one |
+| Planted `take-an-interrupted-promotion-for-the-last-entry` went with its code | Its successor, `PreparedFork`, had no planted bug |
+| The reference book follows rules 5; `DropCopyOrderChecker` is new | Exact comparisons. The condition for a repeated member-wide cancel is the product's own |

@@ -117,3 +117,19 @@ Single unchecked runs of `benchmarks/surge-variants` and `benchmarks/surge 15000
 | A peak of 126 s | 3.96 | ∞ | 39.0 | 3.53 | 0.20 | 28.0 |
 
 In successive 18 s of the long peak, the disk took 488, 316, 556, 280, 522, 355 and 492 MB/s, at 0.17 to 0.23 ms per write in the fast intervals and 0.35 to 0.49 in the slow ones. That is the period of the [host's throttling](disk-throttling.md).
+
+## After the first fixes of 0.5.0
+
+`benchmarks/surge` on a new machine, alternated, each commit with its own generator. That of c99d415 keeps histories in memory, has six threads and six gateways, and refits its placement. Busy is of all requests, and steal is the mean over the run, check included.
+No floor was run. Every check was clean.
+
+| Commit | p50 | p99 | Cancels' p99 | Busy, % | Lag p99 | Feed staleness p99 | Steal |
+|---|---|---|---|---|---|---|---|
+| c99d415 | 24.5 | ∞ | 264 | 34.4 | 28.7 | 190 | 2.1 |
+| 4059987d | 6.80 | ∞ | 32.8 | 4.69 | 4.50 | 1,168 | 1.8 |
+| c99d415 | 4.05 | ∞ | 28.7 | 1.52 | 2.07 | 137 | 1.4 |
+| 4059987d | 5.04 | ∞ | 30.3 | 2.83 | 3.84 | 313 | 0.5 |
+| c99d415 | 3.06 | 9.43 | 9.44 | 0.014 | 0.42 | 116 | 0.1 |
+| 4059987d | 3.28 | 18.2 | 15.7 | 0.71 | 0.51 | 181 | 1.0 |
+
+The host's noise hides any difference in refusals. Staleness was worse in each pair. The generator's subscriber threads also left their sockets unread for 1.9 to 6.1 s, against 0.6 to 2.4, so the writing of histories may be the cause; that was not separated.

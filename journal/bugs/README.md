@@ -17,14 +17,14 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [11](011-fix-mass-cancel-side.md) | fixed | A FIX mass cancel with a Side is refused |
 | [12](012-mass-cancel-after-many-logins.md) | fixed | A mass cancel that is retried after more than 63 logins leaves orders open |
 | [13](013-fix-reset-and-lost-clordids.md) | fixed, with limits for ClOrdIDs that no running node has | A FIX reset discards answers, and a halted shard forgets ClOrdIDs |
-| [14](014-refused-id-on-new-connection.md) | fixed | An ID that a gateway refused is accepted on a new connection |
+| [14](014-refused-id-on-new-connection.md) | open | An ID that a gateway refused is accepted on a new connection |
 | [15](015-false-figures-of-the-tools.md) | fixed | `wex check` and `summary.json` report delays that did not occur |
 | [16](016-fix-cancel-on-disconnect-late.md) | a limit | Cancel on disconnect is late while a FIX shard is down |
 | [17](017-failover-after-repeated-silences.md) | fixed | After repeated silences of a relay, subscribers are current only after 2.7 s |
 | [18](018-reconnections-under-loss.md) | fixed | Packet loss makes subscribers reconnect, which adds to the loss |
 | [19](019-all-publishers-restart.md) | open | When all publishers of a partition restart, books are stale for seconds |
 | [20](020-rounds-by-account.md) | fixed | One account with many intervals delays a relay's other subscribers |
-| [21](021-flood-makes-others-busy.md) | fixed | One flooding session gives other members BUSY |
+| [21](021-flood-makes-others-busy.md) | open | One flooding session gives other members BUSY |
 | [22](022-lenient-checks.md) | fixed | Checks are weaker than the promises |
 | [23](023-day-begins-twice.md) | fixed | An overlapping `next-day` begins the day again |
 | [24](024-old-day-returns.md) | fixed | A change that overlaps `next-day` puts the old day back |
@@ -65,7 +65,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [59](059-order-command-false-refusal.md) | fixed | wex order reports a refusal of a request that took effect |
 | [60](060-partial-cancel-undoes-replace.md) | fixed | A resent partial cancel undoes a later replace |
 | [61](061-partial-cancel-refused.md) | fixed | A partial cancel that was never sent gets DUPLICATE |
-| [62](062-busy-after-fill.md) | fixed | A gateway's BUSY for an order that a later login has filled |
+| [62](062-busy-after-fill.md) | open | A gateway's BUSY for an order that a later login has filled |
 | [63](063-removed-account-drop-copy.md) | fixed | A removed account's fills vanish from the drop copy |
 | [64](064-stale-gateway-ends-session.md) | fixed | A gateway that missed a new day or password ends sessions |
 | [65](065-slow-listener-disconnects.md) | fixed | A slow listener makes the library drop healthy gateways |
@@ -125,7 +125,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [119](119-foreign-publisher-files.md) | fixed | A publisher accepts the files of a copy of the cluster |
 | [120](120-late-stream-skips-fills.md) | fixed | A stream that opens late skips fills |
 | [121](121-empty-positions-skip-day.md) | fixed | Stored positions lose that a day is unread |
-| [122](122-login-setting-misses-partition.md) | fixed | A login's grace period never reaches a partition that was down |
+| [122](122-login-setting-misses-partition.md) | open | A login's grace period never reaches a partition that was down |
 | [123](123-failover-journals-unpublished-session.md) | fixed | A failover journals an unpublished session |
 | [124](124-late-books-in-a-surge.md) | fixed | Three books were late in a surge without faults |
 | [125](125-fix-logon-wrong-clock.md) | fixed | A Logon with a wrong SendingTime is closed without a message |
@@ -329,6 +329,9 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [399](399-last-login-of-an-outage.md) | fixed | The last login of an outage is discarded |
 | [400](400-connected-login-loses-to-cancel.md) | fixed | A connected member is not told that an earlier setting still holds |
 | [401](401-order-command-displaces-member.md) | fixed | `wex order` ends a member's login and turns off its cancel on disconnect |
+| [402](402-orders-behind-a-congestion-window.md) | fixed | A surge without faults has a few late orders |
+| [403](403-fix-cancel-wait.md) | fixed | A FIX cancel reports the wait since its session's last order |
+| [404](404-backdated-entry.md) | fixed | An entry is backdated over a pause of the primary |
 | [405](405-fix-logout-behind-a-gap.md) | fixed | A FIX Logout behind a gap gets no ResendRequest |
 | [406](406-fix-resent-session-message.md) | fixed | Resent FIX session messages are executed |
 | [407](407-fix-void-fills-only-in-news.md) | fixed | Void fills are announced only in News text |
@@ -338,9 +341,6 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [411](411-idle-reader-delays-next-day.md) | fixed | A connected member that reads nothing delays next-day by minutes |
 | [412](412-restart-stops-a-healthy-node.md) | fixed | `wex admin restart` stops a node that cannot start again |
 | [413](413-start-waits-for-a-refused-election.md) | fixed | `cluster start` prints "recovering" until its timeout after a restore |
-| [402](402-orders-behind-a-congestion-window.md) | fixed | A surge without faults has a few late orders |
-| [403](403-fix-cancel-wait.md) | fixed | A FIX cancel reports the wait since its session's last order |
-| [404](404-backdated-entry.md) | fixed | An entry is backdated over a pause of the primary |
 | [414](414-order-without-a-backup.md) | fixed | An idle primary sequences an order 100 ms after both backups died |
 | [415](415-late-acknowledgements-in-an-overload.md) | open | In an overload, acknowledgements are more than 5 ms later |
 | [416](416-catch-up-after-paused-relays.md) | fixed | A slow subscriber misses the second after a pause of all relays |
@@ -361,7 +361,118 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [555](555-fix-throughput-in-an-overload.md) | open | A FIX shard's throughput falls in an overload |
 | [570](570-former-primary-states-a-queue.md) | fixed | A former primary keeps a gateway's window closed |
 | [605](605-one-clock-offset-for-two-primaries.md) | fixed | `wex check` times an order by another primary's clock |
-| [610](610-late-catch-up-on-a-slow-edge-relay.md) | open | Subscribers of a slow edge relay catch up late |
+| [610](610-late-catch-up-on-a-slow-edge-relay.md) | fixed | Subscribers of a slow edge relay catch up late |
 | [616](616-position-moves-back-before-notice.md) | fixed | A position moves back before its recovery notice is delivered |
-| [617](617-cold-election-forgets-a-history.md) | open | Repeated cold elections make a peer forget a history |
+| [617](617-cold-election-forgets-a-history.md) | fixed | Repeated cold elections make a peer forget a history |
 | [618](618-gateway-forgets-a-lost-entry.md) | fixed | After a second restore, surviving reports are called void |
+| [701](701-lost-days-numbers-are-used-again.md) | fixed | After a restore, a lost day's numbers are used again |
+| [702](702-promotion-trusts-emptied-replicas.md) | fixed | A promotion takes the answers of emptied replicas as proof |
+| [703](703-late-change-undoes-the-fence.md) | fixed | A late change of the configuration undoes the fence |
+| [704](704-planned-promotion-loses-data.md) | fixed | A promotion without `--old-site-is-fenced` loses data |
+| [705](705-promotion-reads-one-old-replica.md) | fixed | One damaged old replica voids fills that the others have |
+| [706](706-old-site-gets-three-seconds.md) | fixed | A slow old site gets 3 s, whatever `--timeout` says |
+| [707](707-restarted-standby-discards-saved-entries.md) | fixed | A restarted standby sets aside the last copy of saved entries |
+| [708](708-promotion-revives-a-password.md) | fixed | A promotion without loss revives a revoked password |
+| [709](709-promotion-denies-its-fence.md) | fixed | A promotion fences the active site, and says that nothing has changed |
+| [710](710-promotion-skips-the-node-checks.md) | fixed | A planned switch stops trading for a site that cannot serve |
+| [711](711-no-reset-after-empty-fix-journal.md) | fixed | A session that is created after a restore needs no reset |
+| [714](714-restore-seeds-with-wrong-reports.md) | fixed, as bugs 616 and 618 | After a simulated restore, a reader has wrong or repeated reports |
+| [715](715-clone-without-its-own-entry.md) | fixed, in the scenario | The simulator expects the refusal of a clone that has no foreign entry |
+| [717](717-backup-directory-is-not-synced.md) | fixed | A backup's directory entry is not synced |
+| [720](720-notice-reads-side-lists-as-orders.md) | fixed | A recovery notice ends all nodes of a FIX shard |
+| [721](721-next-day-misjudges-proxied-reader.md) | fixed | `next-day` discards the reports of a member that reads through a backup |
+| [722](722-member-wide-cancel-acts-twice.md) | fixed | A member-wide mass cancel acts twice |
+| [723](723-snapshot-omits-last-word.md) | fixed | A FIX snapshot can omit the state's last 8 bytes |
+| [724](724-one-session-exhausts-fix-state.md) | fixed | One session exhausts a FIX shard's state |
+| [725](725-fix-mass-cancel-makes-others-busy.md) | fixed | A large FIX mass cancel makes other members' orders busy |
+| [726](726-fix-searches-make-others-busy.md) | fixed | Cancels that need a search on disk make other members' orders busy |
+| [727](727-fix-answer-on-the-orders-route.md) | fixed | A replace or cancel is answered on its order's route |
+| [728](728-grace-period-follows-wall-clock.md) | fixed | A FIX failover changes a grace period by the hosts' clock difference |
+| [740](740-drop-copy-auction-order.md) | fixed | A replayed drop copy has auction fills out of order |
+| [741](741-exclusive-drop-copy-gets-nothing.md) | fixed | A drop copy with `REJECT_IF_IN_USE` is accepted and gets no reports |
+| [742](742-drop-copy-resumes-from-a-lost-report.md) | fixed | A drop copy's second attempt resumes from a lost report |
+| [743](743-tracker-shows-an-open-order-as-refused.md) | fixed | `OrderTracker` shows an open order as refused |
+| [744](744-tracker-loses-fills.md) | fixed | `getExecutedQuantity()` loses the fills that cross a replace |
+| [745](745-set-quote-adopts-another-order.md) | fixed | `setQuote` takes liquidity, or converts an on-close order |
+| [746](746-drop-copy-position-rejected.md) | fixed | A drop copy's valid position is rejected after a lossless restart |
+| [747](747-restore-locks-out-a-drop-copy.md) | fixed | A restore locks out a drop copy whose member got an account after the backup |
+| [748](748-refused-login-ends-the-session.md) | fixed | A login that is refused as in use ends the member's session |
+| [749](749-restore-reverses-a-takeover.md) | fixed | After a restore, a superseded host retakes the session |
+| [750](750-all-sessions-cancel-flood.md) | fixed | One member's mass cancels for all its sessions block other members' orders |
+| [751](751-drain-refuses-orders.md) | fixed | A gateway's drain gives `BUSY` |
+| [760](760-cancels-prolong-auction.md) | fixed | A flood of cancels keeps an auction running, and kills all publishers |
+| [761](761-imbalance-stalls-publishers.md) | fixed | One member's on-close orders delay a partition's feeds |
+| [762](762-imbalance-reveals-hidden-shares.md) | fixed | A one-share on-close order reveals hidden and reserve orders |
+| [763](763-auction-fills-restricted-short-sales.md) | fixed | An auction fills restricted short sales at or below the bid |
+| [764](764-auction-exceeds-notional-limit.md) | fixed | Orders that wait for an auction bypass the notional limit |
+| [765](765-corrected-date-lifts-rule-201.md) | fixed | Correcting a wrong date lifts Rule 201 |
+| [766](766-second-rename-lifts-rule-201.md) | fixed | A second rename lifts Rule 201 |
+| [767](767-reference-price-keeps-rule-201.md) | fixed | A new reference price keeps a break from lifting Rule 201 |
+| [768](768-market-reopening-cannot-move-earlier.md) | fixed | A market-wide reopening cannot be moved earlier |
+| [769](769-collar-cancels-market-orders.md) | fixed | A new issue opens on 100 shares and cancels its market buys |
+| [780](780-stale-imbalance-after-extension.md) | fixed | Feeds keep the old indicative price after an extension |
+| [781](781-itch-client-voids-an-ended-day.md) | fixed | `ItchClient` declares a valid day void |
+| [782](782-itch-keeps-removed-bands.md) | fixed | ITCH never withdraws bands that are removed during a halt |
+| [783](783-directory-reads-stall-a-relay.md) | fixed | Directory reads and long requests stall a whole relay |
+| [784](784-pacer-delays-catch-up.md) | fixed | Datagram subscribers stay paced after the load eases |
+| [785](785-relay-returns-over-a-slow-link.md) | fixed | A relay keeps returning to the parent that it left for lag |
+| [786](786-ended-session-refuses-its-earlier-name.md) | fixed | An ended ITCH session refuses its earlier name |
+| [787](787-mold-gap-serves-four-readers.md) | fixed | After a restart, MoldUDP64 fills gaps for only four readers every 2 s |
+| [788](788-foreign-sequence-never-rejected.md) | fixed | A foreign sequence is never rejected while the connection names others |
+| [789](789-glimpse-loses-a-halt-reason.md) | fixed | After the close, GLIMPSE loses a market halt's reason |
+| [804](804-break-changes-other-close.md) | fixed | A break after the close changes another symbol's official close |
+| [808](808-close-without-prices.md) | fixed | `close` succeeds without `prices.csv` |
+| [812](812-formula-behind-tab.md) | fixed | An export keeps a formula behind a tab or a carriage return |
+| [820](820-ready-without-a-full-copy.md) | fixed | Emptying ready replicas in turn loses the day |
+| [821](821-truncated-entries-pass-verification.md) | fixed | Truncated entries pass verification, and halt the set |
+| [822](822-search-does-not-report-damage.md) | fixed | One damaged bit on the primary breaks `find-order` |
+| [823](823-next-day-keeps-a-partial-copy.md) | fixed | `next-day` keeps a partial copy, and the inquiries choose it |
+| [824](824-slow-primary-disk-sets-the-pace.md) | fixed | A primary with a slow disk refuses orders, and does not step down |
+| [825](825-failed-handover-leaves-its-epoch.md) | fixed | After a failed handover, restarting a backup deposes the primary |
+| [840](840-former-primary-states-a-queue.md) | fixed | After a failover under load, a gateway refuses most of a normal load |
+| [841](841-late-cancel-on-disconnect.md) | fixed | After a gateway's failure, orders trade seconds past their grace period |
+| [842](842-short-grace-period-deposes-the-primary.md) | fixed | With many sessions and a short grace period, a gateway's failure deposes the primary |
+| [843](843-drop-copy-of-many-sessions.md) | fixed | The drop copy of thousands of sessions cannot replay |
+| [844](844-mass-cancel-stalls-opening.md) | fixed | A mass cancel during the opening stalls the partition |
+| [845](845-free-sweeps-of-slices.md) | fixed | Free sweeps of reserve orders make other members' orders busy |
+| [848](848-commands-pause-large-replicas.md) | open | Operators' commands make a large partition elect a primary |
+| [849](849-drop-copy-after-a-large-recovery.md) | fixed | After a restore, a large member's drop copy is evicted at every login |
+| [860](860-replaces-leak-heap.md) | fixed | Replaces leak heap until all publishers exit |
+| [861](861-listing-past-the-limit-stops-publishers.md) | fixed | A rename in a full partition stops its publishers for the day |
+| [862](862-status-exceeds-a-message.md) | fixed | With many symbols and sessions, `status` and `close` fail |
+| [863](863-next-day-fails-after-ending-the-day.md) | fixed | `next-day` ends the day, and then fails on its own plan |
+| [864](864-replaces-depose-primary.md) | fixed | Replacing millions of orders deposes healthy primaries |
+| [865](865-session-memory-grows-with-symbols.md) | fixed | A session's memory grows with the symbols |
+| [870](870-https-key-updates-fill-heap.md) | fixed | One HTTPS connection fills a node's heap |
+| [871](871-fix-key-updates.md) | fixed | TLS KeyUpdates make a FIX shard's orders busy, and grow its buffers |
+| [900](900-overlapping-promotions.md) | fixed | Two overlapping promotions fence the new standby for good |
+| [920](920-max-floor-discarded.md) | fixed | FIX discards a MaxFloor of at least OrderQty |
+| [921](921-filled-status-after-a-break.md) | fixed | A FIX order with broken shares ends as filled |
+| [922](922-valid-list-request-rejected.md) | fixed | A valid FIX list request gets a session Reject |
+| [923](923-unconsumed-input-counted-twice.md) | fixed | A FIX connection counts unconsumed input as read again |
+| [924](924-list-delays-throttled-cancels.md) | fixed | A list delays the cancels of a throttled FIX session |
+| [925](925-fix-logon-on-a-renumbered-day.md) | fixed | On a renumbered day, a FIX member never learns that its fills are void |
+| [940](940-band-mean-differs-from-plan.md) | fixed | The price bands omit the auction, and can follow an odd lot |
+| [941](941-publisher-holds-three-matchers.md) | fixed | A publisher that catches up holds three matchers |
+| [942](942-displayed-short-sale-canceled.md) | fixed | An auction cancels a short sale whose shares are all displayed |
+| [943](943-superseded-auction-time.md) | fixed | A symbol keeps waiting for a superseded auction time |
+| [950](950-slewed-clock-disables-deadline.md) | fixed | After a host's clock is slewed, late orders take effect |
+| [951](951-superseded-host-ends-its-standby.md) | fixed | A superseded host's login ends its standby, and both hosts stop |
+| [952](952-window-outgrows-its-link.md) | fixed | A gateway whose window has outgrown its link never reaches the partition again |
+| [953](953-one-slow-save-extends-admission.md) | fixed | One slow save in a quiet partition makes the next stall admit 280 ms of orders |
+| [954](954-idle-gateway-throttles-a-session.md) | fixed | After one large basket, an idle gateway throttles its session |
+| [955](955-gateway-queries-exhaust-descriptors.md) | fixed | Gateway queries use up a FIX primary's file descriptors |
+| [956](956-itch-client-voids-a-day-at-a-cold-start.md) | fixed | `ItchClient` declares the day void after a cold start that lost nothing |
+| [957](957-export-reads-the-next-day.md) | fixed | An export that overlaps `next-day` writes empty trade files |
+| [958](958-past-day-reads-a-void-history.md) | fixed | After a restore, `--day` inquiries answer from the void history |
+| [959](959-ended-day-lacks-unwritten-output.md) | fixed | An ended day lacks the output that was still unwritten |
+| [960](960-deferred-output-fails-inquiries.md) | fixed | Deferred output makes `find-order` fail |
+| [961](961-tier-column-ignored.md) | fixed | A column "Tier" is ignored, so no symbol has price bands |
+| [962](962-fix-floods-make-others-busy.md) | fixed | Several FIX floods make a quiet member's orders busy |
+| [963](963-proxy-clock-decays-behind-backlog.md) | fixed | A member that reads slowly through a backup gets only busy after three minutes |
+| [964](964-formats-changed-under-released-numbers.md) | fixed | Formats changed under the numbers of 0.4.0 |
+| [966](966-warm-up-tests-time-out.md) | fixed | The warm-up's tests depend on the host's speed |
+| [970](970-damaged-voter-blocks-first-history.md) | fixed | Damage to one replica keeps down a day that two replicas began |
+| [975](975-itch-reuses-a-broken-match-number.md) | fixed | ITCH reuses a match number after breaking it |
+| [976](976-itch-directory-lacks-tier-and-ipo-flag.md) | fixed | ITCH's directory has no LULD tier and no IPO flag |
+| [977](977-mold-source-address.md) | fixed | MoldUDP64 does not send from the relay's address |
