@@ -3,6 +3,7 @@ package com.wakefield.wex.cli.backup;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.cli.admin.options.OperatorOption;
+import com.wakefield.wex.cli.site.MoldChannels;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
@@ -124,6 +125,8 @@ public final class RestoreCommand implements Callable<Integer> {
                 operatorName,
                 OperatorOption.formatCommandLine(spec));
         new Restore(backup, target, clusterFile, this::printProgress).writeCluster(fork);
+        // A rehearsal at other addresses must not send to the readers of the original.
+        MoldChannels.describeMissingChannels(stored.nodes(), clusterFile.nodes()).ifPresent(this::printProgress);
         if (stored.archiveRoot().isPresent()) {
             printProgress(
                     "warning: archive_root belongs to the original, and is now unset; see docs/storage.md to set one up");

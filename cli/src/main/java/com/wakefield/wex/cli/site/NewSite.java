@@ -86,7 +86,7 @@ record NewSite(SiteClient client, ConfigVersion version) {
         commitBallot(ballot, files);
     }
 
-    /** Starts the ballot that will make this site active. It has been fenced with {@code files}. */
+    /** Starts the ballot that will make this site active in a new generation. It must still have {@code files}. */
     ConfigBallot reserveActivation(ConfigFiles files) {
         ConfigBallot ballot = client.startBallot(getSiteFile().generation() + 1);
         if (!requireUnchanged(ballot, files).listDifferences(files).isEmpty()) {

@@ -58,6 +58,10 @@ record OldSite(SiteClient client, NodeReplies<SiteState> states, Optional<Config
                 && states.replies().values().stream().noneMatch(state -> state.role() == SiteFile.Role.FENCED);
     }
 
+    boolean isFenced() {
+        return findSiteFile().filter(site -> site.role() == SiteFile.Role.FENCED).isPresent();
+    }
+
     /** Returns whether the site has answered with the generation of the one to promote, and so shares its history. */
     boolean isCurrent() {
         return findSiteFile().isPresent();

@@ -59,6 +59,7 @@ public record Promotion(OperatorClient client, Request request, PrintWriter outp
         SiteClient caller = new SiteClient(client, List.of(), request.timeout());
         if (version.getSiteRole() == SiteFile.Role.ACTIVE) {
             progress.accept("this site is already active");
+            runPhase("the other site may stay fenced, because ", "; repeat the command", () -> tryResumeStandby(caller, version));
         } else {
             Sites sites = runPhase("nothing has changed, because ", "", () -> checkSites(caller, version));
             Activation activation = runPhase(
@@ -117,6 +118,27 @@ public record Promotion(OperatorClient client, Request request, PrintWriter outp
         }
     }
 
+    /** A standby that an abandoned promotion has fenced follows again once this site has a later generation. */
+    private boolean tryResumeStandby(SiteClient caller, ConfigVersion version) {
+        OldSite otherSite = OldSite.queryNodes(
+                caller.withTimeout(SiteClient.OPTIONAL_NODE_TIMEOUT),
+                version.site().orElseThrow(),
+                version.directory().path(),
+                progress);
+        if (!otherSite.isFenced()) {
+            return false;
+        }
+        NewSite site = new NewSite(caller.withNodes(version.config().nodes()), version);
+        ConfigBallot ballot = site.reserveActivation(version.files());
+        if (!ballot.findLatestFiles().orElseThrow().stored()) {
+            throw new OperationException("a change of this site's configuration has not finished");
+        }
+        otherSite.abortPromotion();
+        site.activateNodes(ballot, version.files());
+        progress.accept("the other site becomes the standby again");
+        return true;
+    }
+
     /** Changes nothing but how far this site has followed the other. */
     private Sites checkSites(SiteClient caller, ConfigVersion version) {
         NewSite newSite = NewSite.queryNodes(caller, version, progress);
@@ -129,6 +151,9 @@ public record Promotion(OperatorClient client, Request request, PrintWriter outp
             newSite.publishFiles(files);
             newSite = NewSite.queryNodes(caller, client.readVersion(), progress);
         }
+        MoldChannels.describeMissingChannels(
+                        oldSite.client().nodes(), newSite.version().config().nodes())
+                .ifPresent(progress);
         Optional<String> obstacle = newSite.findObstacle(files);
         if (!stopsTrading) {
             obstacle.ifPresent(cause -> progress.accept("warning: " + cause));

@@ -74,8 +74,9 @@ public final class StandbyOptions {
         if (activeNodes.stream().anyMatch(node -> hosts.contains(node.host()))) {
             firstPort += 2 * (NodePlanner.findHighestPort(activeNodes) + 1 - firstPort);
         }
-        List<NodeConfig> nodes =
-                NodePlanner.planNodes(NodeCounts.of(activeNodes), hosts, basePort == null ? firstPort : basePort);
+        List<NodeConfig> nodes = MoldChannels.copyChannels(
+                activeNodes,
+                NodePlanner.planNodes(NodeCounts.of(activeNodes), hosts, basePort == null ? firstPort : basePort));
         if (!Collections.disjoint(listEndpoints(nodes), listEndpoints(activeNodes))) {
             throw new IllegalArgumentException("the standby site would share addresses with " + active.path()
                     + "; choose another --standby-base-port");

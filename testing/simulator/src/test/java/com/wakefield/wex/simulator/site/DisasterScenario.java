@@ -209,8 +209,12 @@ final class DisasterScenario {
 
     /** Records that the other site has become the exchange, and resumes its market. */
     void resumeAtOtherSite() {
-        sites.add(sites.remove(0));
+        swapSites();
         resumeMarket();
+    }
+
+    void swapSites() {
+        sites.add(sites.remove(0));
     }
 
     void resumeMarket() {

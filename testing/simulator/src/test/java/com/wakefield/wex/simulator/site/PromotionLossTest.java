@@ -62,6 +62,21 @@ class PromotionLossTest extends PromotionTestBase {
     }
 
     @Test
+    void shouldResumeTheStandbyWhenAnInterruptedPromotionIsAbandonedAfterTheOldSiteHasReturned() {
+        runOnSmallSites(68, () -> {
+            SimulatedSite oldSite = scenario.getActiveSite();
+            oldSite.losePower();
+            interruptPromotion(true, () -> output.toString().contains("open orders are canceled"));
+            scenario.waitForSite(oldSite, Role.ACTIVE);
+
+            runPromotion(oldSite, false, false, step -> {});
+
+            scenario.waitForSite(scenario.getOtherSite(), Role.STANDBY);
+            assertThat(scenario.getReceipts()).noneMatch(PromotionTestBase::isCanceledByRecovery);
+        });
+    }
+
+    @Test
     void shouldLoseNothingBecauseOfARelayThatHasMissedTheNextDay() {
         runOnSmallSites(72, () -> {
             SimulatedSite oldSite = scenario.getActiveSite();

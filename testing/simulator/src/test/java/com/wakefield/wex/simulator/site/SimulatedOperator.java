@@ -20,6 +20,7 @@ import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.config.market.MarketCommand;
 import com.wakefield.wex.partition.MarketOperations;
+import com.wakefield.wex.server.site.FencedNode;
 import com.wakefield.wex.simulator.cluster.RunLog;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.testsupport.Simulation;
@@ -31,6 +32,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
@@ -46,6 +48,7 @@ final class SimulatedOperator implements OperatorClient, NodeCaller, Clock, Auto
     private final IntConsumer stepListener;
     private String lastOperationName = "";
     private int stepCount;
+    private long preparedGeneration;
 
     /** {@code stepListener} gets the number of each step before its requests. A repeated poll is no step. */
     SimulatedOperator(SimulatedSite site, IntConsumer stepListener) {
@@ -53,6 +56,11 @@ final class SimulatedOperator implements OperatorClient, NodeCaller, Clock, Auto
         this.site = site;
         this.process = simulation.startProcess(HOST);
         this.stepListener = stepListener;
+    }
+
+    /** Returns the generation that this command's promotion would begin, or 0 before it has prepared its fork. */
+    long getPreparedGeneration() {
+        return preparedGeneration;
     }
 
     @Override
@@ -88,6 +96,9 @@ final class SimulatedOperator implements OperatorClient, NodeCaller, Clock, Auto
             RunLog.trace(HOST, "step " + ++stepCount + ": " + operation.name());
             stepListener.accept(stepCount);
         }
+        if (request instanceof FencedNode.Preparation preparation) {
+            preparedGeneration = preparation.generation();
+        }
         List<AdminConnection> connections = new ArrayList<>();
         Map<NodeConfig, CompletableFuture<R>> futures = new LinkedHashMap<>();
         process.execute(() -> nodes.forEach(node -> {
@@ -114,7 +125,10 @@ final class SimulatedOperator implements OperatorClient, NodeCaller, Clock, Auto
         return callNodes(nodes, operation, request, TIMEOUT);
     }
 
-    /** Makes one attempt of a command that changes an active site's files. Returns whether the change is complete. */
+    /**
+     * Makes one attempt of a command that changes an active site's files, and returns whether the change is complete.
+     * It drops an interrupted change of the day.
+     */
     boolean tryChangeConfig(UnaryOperator<ConfigFiles> editor) {
         ClusterConfig config = site.getConfig();
         long revision = Math.max(site.getVersion().getRevision() + 1, NANOSECONDS.toMillis(getWallClockNs()));
@@ -122,6 +136,9 @@ final class SimulatedOperator implements OperatorClient, NodeCaller, Clock, Auto
             ConfigBallot ballot = new ConfigBallot(this, config, config.getNodes(NodeKind.REPLICA), revision);
             return ballot.findLatestFiles()
                     .map(ConfigOperations.AcceptedFiles::files)
+                    .flatMap(files -> files.toOrdinal().dayCounter() == config.day().dayCounter()
+                            ? Optional.of(files)
+                            : ballot.readStoredFiles())
                     .filter(files -> site.parseVersion(files).getSiteRole() == SiteFile.Role.ACTIVE)
                     .flatMap(files -> ballot.tryPublish(editor.apply(files)))
                     .filter(publication -> publication.missedPartitions().isEmpty())

@@ -18,9 +18,11 @@ import com.wakefield.wex.simulator.cluster.RunParameters;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.Credentials;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** One of the two sites of an exchange. Each node has a host of its own, with its own copy of the configuration. */
 final class SimulatedSite {
@@ -31,6 +33,7 @@ final class SimulatedSite {
     private final ClusterConfig template;
     private final LogSizes logSizes;
     private final List<SiteNode> nodes;
+    private final Set<Long> activeGenerations = new HashSet<>();
 
     /** {@code template} has everything but the nodes. Without a {@code siteFile}, this is the only site. */
     SimulatedSite(
@@ -101,6 +104,11 @@ final class SimulatedSite {
                 .map(SiteNode::getVersion)
                 .max(comparing(version -> version.files().toOrdinal()))
                 .orElseThrow();
+    }
+
+    /** Returns the generations in which a replica of this site has run as an active one. */
+    Set<Long> getActiveGenerations() {
+        return activeGenerations;
     }
 
     List<SiteNode> getNodes() {

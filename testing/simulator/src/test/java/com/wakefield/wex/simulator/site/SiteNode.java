@@ -288,6 +288,9 @@ final class SiteNode extends SupervisedProcess implements SiteMonitor.ConfigHold
                 return PassiveNodes.createNode(
                         loop, getDisk(), SiteNode.this::getRecordDisk, () -> version, config, sizes);
             }
+            version.site()
+                    .filter(siteFile -> config.kind() == NodeKind.REPLICA)
+                    .ifPresent(siteFile -> site.getActiveGenerations().add(siteFile.generation()));
             return switch (config.kind()) {
                 case REPLICA ->
                     new ReplicaNode(
