@@ -126,7 +126,8 @@ public final class RestoreCommand implements Callable<Integer> {
                 OperatorOption.formatCommandLine(spec));
         new Restore(backup, target, clusterFile, this::printProgress).writeCluster(fork);
         // A rehearsal at other addresses must not send to the readers of the original.
-        MoldChannels.describeMissingChannels(stored.nodes(), clusterFile.nodes()).ifPresent(this::printProgress);
+        MoldChannels.describeMissingChannels(stored.nodes(), clusterFile.nodes())
+                .ifPresent(this::printProgress);
         if (stored.archiveRoot().isPresent()) {
             printProgress(
                     "warning: archive_root belongs to the original, and is now unset; see docs/storage.md to set one up");

@@ -18,7 +18,8 @@ public final class MoldChannels {
         List<NodeConfig> newRelays = listRelays(newNodes);
         return newNodes.stream()
                 .map(node -> newRelays.contains(node)
-                        ? node.withMoldChannels(oldRelays.get(newRelays.indexOf(node)).moldChannels())
+                        ? node.withMoldChannels(
+                                oldRelays.get(newRelays.indexOf(node)).moldChannels())
                         : node)
                 .toList();
     }

@@ -59,7 +59,9 @@ record OldSite(SiteClient client, NodeReplies<SiteState> states, Optional<Config
     }
 
     boolean isFenced() {
-        return findSiteFile().filter(site -> site.role() == SiteFile.Role.FENCED).isPresent();
+        return findSiteFile()
+                .filter(site -> site.role() == SiteFile.Role.FENCED)
+                .isPresent();
     }
 
     /** Returns whether the site has answered with the generation of the one to promote, and so shares its history. */

@@ -59,7 +59,10 @@ public record Promotion(OperatorClient client, Request request, PrintWriter outp
         SiteClient caller = new SiteClient(client, List.of(), request.timeout());
         if (version.getSiteRole() == SiteFile.Role.ACTIVE) {
             progress.accept("this site is already active");
-            runPhase("the other site may stay fenced, because ", "; repeat the command", () -> tryResumeStandby(caller, version));
+            runPhase(
+                    "the other site may stay fenced, because ",
+                    "; repeat the command",
+                    () -> tryResumeStandby(caller, version));
         } else {
             Sites sites = runPhase("nothing has changed, because ", "", () -> checkSites(caller, version));
             Activation activation = runPhase(

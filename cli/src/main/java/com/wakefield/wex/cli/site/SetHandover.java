@@ -4,6 +4,7 @@ import static java.util.Comparator.comparing;
 import static java.util.Objects.requireNonNull;
 
 import com.wakefield.wex.admin.Empty;
+import com.wakefield.wex.cli.admin.client.NodeReplies;
 import com.wakefield.wex.cli.output.Timestamps;
 import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.cluster.NodeCounts;
@@ -45,26 +46,24 @@ record SetHandover(NodeConfig source, JournalCut cut, JournalCut keptCut, Option
         Map<NodeConfig, JournalEvidence> journals = new LinkedHashMap<>(own.journals());
         journals.putAll(old.journals());
         JournalEvidence best = Collections.max(journals.values(), comparing(JournalEvidence::toJournalEnd));
-        Map<NodeConfig, Long> commonPositions = new LinkedHashMap<>();
-        journals.forEach((node, journal) -> commonPositions.put(node, journal.findCommonPosition(best)));
         NodeConfig source = Collections.max(
                         own.journals().entrySet(),
                         Map.Entry.comparingByValue(comparing((JournalEvidence journal) -> journal.isPrefixOf(best))
                                 .thenComparing(JournalEvidence::toJournalEnd)))
                 .getKey();
-        JournalEvidence start = requireNonNull(journals.get(source));
+        JournalEvidence start = discardIfVoid(client, source, requireNonNull(journals.get(source)), best);
+        journals.put(source, start);
+        Map<NodeConfig, Long> commonPositions = new LinkedHashMap<>();
+        journals.forEach((node, journal) -> commonPositions.put(node, journal.findCommonPosition(best)));
         JournalCut cut =
                 start.isPrefixOf(best) ? copyEntries(client, commonPositions, source, start.cut()) : start.cut();
         JournalEvidence result = client.callNode(source, FencedNode.READ_EVIDENCE, new Empty());
         JournalCut keptCut = result.isPrefixOf(best)
                 ? result.cut()
                 : client.callNode(source, FencedNode.READ_CUT, new Range(0, result.findCommonPosition(best)));
-        // A replica that is behind its primary's snapshot would download that before it counts as a copy.
         own.journals().forEach((peer, journal) -> {
-            if (!peer.equals(source)
-                    && journal.isPrefixOf(result)
-                    && cut.endPosition() - journal.cut().endPosition() <= MAX_PEER_COPY_LENGTH) {
-                copyEntries(client, Map.of(source, cut.endPosition()), peer, journal.cut());
+            if (!peer.equals(source) && cut.endPosition() >= requireNonNull(commonPositions.get(peer))) {
+                extendPeer(client, source, result, peer, discardIfVoid(client, peer, journal, best));
             }
         });
         Optional<String> lossCause = own.wasActive() || old.wasActive()
@@ -80,6 +79,33 @@ record SetHandover(NodeConfig source, JournalCut cut, JournalCut keptCut, Option
         return keptCut.lastEntryNs() == 0
                 ? "anything of this day"
                 : "anything after " + Timestamps.format(keptCut.lastEntryNs());
+    }
+
+    /** Does what a standby replica does once it reaches the active site. Returns the journal that remains. */
+    private static JournalEvidence discardIfVoid(
+            SiteClient client, NodeConfig node, JournalEvidence journal, JournalEvidence best) {
+        if (!journal.hasEntriesVoidedBy(best)
+                || client.callNodes(List.of(node), FencedNode.DISCARD_JOURNAL, journal.cut())
+                        .replies()
+                        .isEmpty()) {
+            return journal;
+        }
+        NodeReplies<JournalEvidence> emptied = client.pollNodes(
+                List.of(node),
+                FencedNode.READ_EVIDENCE,
+                new Empty(),
+                current -> current.cut().endPosition() == 0);
+        return requireNonNull(SiteClient.requireAll(emptied, "a replica has not discarded its void entries")
+                .get(node));
+    }
+
+    /** A replica that is behind its primary's snapshot would download that before it counts as a copy. */
+    private static void extendPeer(
+            SiteClient client, NodeConfig source, JournalEvidence result, NodeConfig peer, JournalEvidence journal) {
+        long endPosition = result.cut().endPosition();
+        if (journal.isPrefixOf(result) && endPosition - journal.cut().endPosition() <= MAX_PEER_COPY_LENGTH) {
+            copyEntries(client, Map.of(source, endPosition), peer, journal.cut());
+        }
     }
 
     private static Optional<String> findPossibleLoss(JournalEvidence result, Replicas site, Replicas otherSite) {

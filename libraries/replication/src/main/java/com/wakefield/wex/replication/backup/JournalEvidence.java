@@ -123,6 +123,12 @@ public record JournalEvidence(
         return findCommonPosition(other) == cut.endPosition();
     }
 
+    /** Returns whether an operator's recovery in {@code other} has given up the last entries of this journal. */
+    public boolean hasEntriesVoidedBy(JournalEvidence other) {
+        return !isPrefixOf(other)
+                && Recoveries.getRecoveryNumber(cut.lastEpoch()) < Recoveries.getRecoveryNumber(other.cut.lastEpoch());
+    }
+
     /** An operator's recovery gives up the entries that it lacks. */
     private static boolean isMissing(SavedEntry entry, JournalIndex index) {
         int recoveryNumber = Recoveries.getRecoveryNumber(index.getLastEpoch());

@@ -28,7 +28,7 @@ public final class PassiveNodes {
             return new IdleNode(isFenced ? Node.Role.FENCED : Node.Role.STANDBY);
         }
         return isFenced
-                ? new FencedNode(disk, recordDisk.get(), version.config(), node, sizes)
+                ? new FencedNode(loop, disk, recordDisk.get(), version, node, sizes)
                 : new StandbyNode(loop, disk, recordDisk.get(), versionSupplier, node, sizes);
     }
 

@@ -252,7 +252,8 @@ class PromotionCampaignTest extends PromotionTestBase {
     private void finishRound() {
         repairSites();
         runFor(3_000);
-        boolean needsFlag = hasLostQuorum && scenario.getOtherSite().getVersion().getSiteRole() != Role.ACTIVE;
+        boolean needsFlag =
+                hasLostQuorum && scenario.getOtherSite().getVersion().getSiteRole() != Role.ACTIVE;
         if (needsFlag || !listActiveRoles().contains(Role.ACTIVE)) {
             assertThat(attemptPromotion(chooseSite(), needsFlag, false)).isTrue();
         }

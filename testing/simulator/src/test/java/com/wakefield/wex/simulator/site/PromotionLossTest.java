@@ -226,6 +226,36 @@ class PromotionLossTest extends PromotionTestBase {
     }
 
     @Test
+    void shouldReplaceTheVoidEntriesOfAFormerActiveSiteThatHasNeverFollowed() {
+        runOnSmallSites(67, () -> {
+            SimulatedSite firstSite = scenario.getActiveSite();
+            cutSites();
+            scenario.waitForAcceptances();
+            runFor(500);
+            firstSite.losePower();
+            runPromotion(true);
+            scenario.resumeAtOtherSite();
+            scenario.waitForAcceptances();
+            firstSite.getNodes().forEach(node -> node.setStartDelayNs(SECONDS.toNanos(3)));
+            firstSite.setBlocked(scenario.getActiveSite(), false);
+            firstSite.startNodes();
+            runFor(2_000);
+            cutSites();
+            firstSite.getNodes().forEach(node -> node.setStartDelayNs(0));
+            runFor(2_000);
+            List<DisasterScenario.Receipt> voidReceipts = scenario.listVoidReceipts();
+            output.getBuffer().setLength(0);
+
+            runPromotion(true);
+
+            scenario.resumeAtOtherSite();
+            scenario.waitForAcceptances();
+            assertThat(output.toString()).contains("open orders are kept");
+            assertThat(scenario.listVoidReceipts()).isNotEmpty().isEqualTo(voidReceipts);
+        });
+    }
+
+    @Test
     void shouldSwitchOnceTheStandbyHasCaughtUpWithANewDay() {
         runOnSmallSites(78, () -> {
             SimulatedSite oldSite = scenario.getActiveSite();

@@ -136,9 +136,10 @@ final class SimulatedOperator implements OperatorClient, NodeCaller, Clock, Auto
             ConfigBallot ballot = new ConfigBallot(this, config, config.getNodes(NodeKind.REPLICA), revision);
             return ballot.findLatestFiles()
                     .map(ConfigOperations.AcceptedFiles::files)
-                    .flatMap(files -> files.toOrdinal().dayCounter() == config.day().dayCounter()
-                            ? Optional.of(files)
-                            : ballot.readStoredFiles())
+                    .flatMap(files ->
+                            files.toOrdinal().dayCounter() == config.day().dayCounter()
+                                    ? Optional.of(files)
+                                    : ballot.readStoredFiles())
                     .filter(files -> site.parseVersion(files).getSiteRole() == SiteFile.Role.ACTIVE)
                     .flatMap(files -> ballot.tryPublish(editor.apply(files)))
                     .filter(publication -> publication.missedPartitions().isEmpty())
