@@ -13,6 +13,7 @@ import com.wakefield.wex.protocol.codec.LinkProbeReplyEncoder;
 import com.wakefield.wex.protocol.codec.RepairRequestDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.SavedEntriesEncoder;
+import com.wakefield.wex.protocol.codec.SegmentRequestDecoder;
 import com.wakefield.wex.protocol.codec.SnapshotRequestDecoder;
 import com.wakefield.wex.protocol.codec.SubscribeJournalDecoder;
 import com.wakefield.wex.protocol.codec.SubscribeOutputDecoder;
@@ -145,7 +146,7 @@ public final class FollowerServer {
                 case LinkProbeDecoder.TEMPLATE_ID -> LinkProber.answerProbe(loop, connection, probeReplyEncoder);
                 case EnableCompressionDecoder.TEMPLATE_ID -> compressed = true;
                 case JournalQueryDecoder.TEMPLATE_ID -> sendJournalInfo();
-                case RepairRequestDecoder.TEMPLATE_ID -> replica.sendRecords(connection, frame);
+                case RepairRequestDecoder.TEMPLATE_ID, SegmentRequestDecoder.TEMPLATE_ID -> replica.sendRecords(connection, frame);
                 case SnapshotRequestDecoder.TEMPLATE_ID ->
                     replica.sendSnapshotChunk(connection, frame.decode(new SnapshotRequestDecoder()));
                 default -> throw frame.createUnexpectedTypeException();

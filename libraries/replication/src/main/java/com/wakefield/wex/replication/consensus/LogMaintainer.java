@@ -27,11 +27,8 @@ final class LogMaintainer {
     private final SegmentCompressor outputCompressor;
     private final SurgeDetector surgeDetector = new SurgeDetector();
 
-    LogMaintainer(EventLoop loop, Storage<?> storage, List<Peer> peers, LongSupplier savedPosition) {
+    LogMaintainer(EventLoop loop, Storage<?> storage, List<RepairSource> sources, LongSupplier savedPosition) {
         this.storage = storage;
-        List<RepairSource> sources = peers.stream()
-                .<RepairSource>map(peer -> () -> peer.isAlive(loop.getNowNs()) ? peer.getConnection() : null)
-                .toList();
         Worker archiveWorker = loop.createWorker("archiver");
         Worker monitorWorker = loop.createWorker("segment-monitor");
         OutputLog outputLog = storage.getOutputLog();

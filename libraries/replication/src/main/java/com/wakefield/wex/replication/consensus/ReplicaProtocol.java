@@ -28,6 +28,7 @@ import com.wakefield.wex.protocol.history.HistoryIds;
 import com.wakefield.wex.replication.ReplicaListener;
 import com.wakefield.wex.replication.ReplicaOptions;
 import com.wakefield.wex.replication.log.JournalEnd;
+import com.wakefield.wex.replication.repair.RepairSource;
 import com.wakefield.wex.replication.storage.Applier;
 import com.wakefield.wex.replication.storage.HaltMarker;
 import com.wakefield.wex.replication.storage.Storage;
@@ -103,7 +104,10 @@ final class ReplicaProtocol implements PeerSet.Handler {
         election = new Election(loop, options.index(), state, peerSet, storage, primaryRole, coldElectionGuard);
         handover = new Handover(loop, options, state, peerSet, primaryRole, election, storage);
         cleanRestart = new CleanRestart(options.index(), state, peerSet, storage);
-        logMaintainer = new LogMaintainer(loop, storage, peerSet.getPeers(), this::getSavedPosition);
+        List<RepairSource> repairSources = peerSet.getPeers().stream()
+                .<RepairSource>map(peer -> () -> peer.isAlive(loop.getNowNs()) ? peer.getConnection() : null)
+                .toList();
+        logMaintainer = new LogMaintainer(loop, storage, repairSources, this::getSavedPosition);
         this.listener = listener;
         divergenceDetector = new DivergenceDetector(storage, listener, this::halt);
 

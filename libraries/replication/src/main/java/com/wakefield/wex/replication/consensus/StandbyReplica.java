@@ -2,6 +2,7 @@ package com.wakefield.wex.replication.consensus;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Recoveries;
@@ -16,18 +17,21 @@ import com.wakefield.wex.replication.log.Journal;
 import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.replication.log.JournalTail;
 import com.wakefield.wex.replication.metadata.DataDeletedException;
+import com.wakefield.wex.replication.repair.RepairSource;
 import com.wakefield.wex.replication.segment.SegmentFiles;
 import com.wakefield.wex.replication.storage.DataDirectory;
 import com.wakefield.wex.replication.storage.DataRollover;
 import com.wakefield.wex.replication.storage.HaltMarker;
 import com.wakefield.wex.replication.storage.Storage;
 import com.wakefield.wex.transport.Agent;
+import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.disk.Disk;
 import com.wakefield.wex.transport.metrics.MetricSink;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +58,7 @@ public final class StandbyReplica<S extends StateMachine> implements Agent, Auto
     private final Disk disk;
     private final Storage<S> storage;
     private final Journal journal;
+    private final List<ActiveReplicaLink> repairLinks;
     private final LogMaintainer logMaintainer;
     private FollowerOptions followerOptions;
     private Phase phase = Phase.FOLLOWING;
@@ -87,9 +92,15 @@ public final class StandbyReplica<S extends StateMachine> implements Agent, Auto
         this.followerOptions = followerOptions;
         storage = new Storage<>(loop, disk, recordDisk, options, stateMachineFactory);
         journal = storage.getJournal();
-        // This peer never connects, so damage stays until a promotion, and the replica is not ready.
-        logMaintainer = new LogMaintainer(
-                loop, storage, List.of(new Peer(loop, options.index(), options)), this::getVerifiedPosition);
+        repairLinks = IntStream.range(0, ReplicaOptions.REPLICA_COUNT)
+                .mapToObj(index -> new ActiveReplicaLink(loop, index, this::onRepairResponse))
+                .toList();
+        // Until the start is verified, the active site's logs may be those of another history.
+        List<RepairSource> repairSources = repairLinks.stream()
+                .<RepairSource>map(link ->
+                        () -> startVerified && follower != null ? link.findConnection(this.followerOptions) : null)
+                .toList();
+        logMaintainer = new LogMaintainer(loop, storage, repairSources, this::getVerifiedPosition);
         try (SegmentFiles files = new SegmentFiles(disk, LogKind.JOURNAL, options.logSizes())) {
             Optional<LogRecord> lastEntry = JournalTail.findLastEntry(files, journal.getEndPosition());
             lastEntryLength = lastEntry.map(LogRecord::getLength).orElse(0);
@@ -233,7 +244,12 @@ public final class StandbyReplica<S extends StateMachine> implements Agent, Auto
                 findEntry(endPosition).historyIds());
     }
 
+    private void onRepairResponse(Connection connection, Frame frame) {
+        logMaintainer.onFrame(connection, frame);
+    }
+
     private void stopFollowing() {
+        repairLinks.forEach(ActiveReplicaLink::close);
         if (follower != null) {
             follower.close();
             follower = null;

@@ -10,6 +10,7 @@ import com.wakefield.wex.replication.TestReplicaSet;
 import com.wakefield.wex.replication.TestStateMachine;
 import com.wakefield.wex.replication.backup.FencedJournal;
 import com.wakefield.wex.replication.log.JournalEnd;
+import com.wakefield.wex.replication.log.LogVerifier;
 import com.wakefield.wex.replication.metadata.DataDeletedException;
 import com.wakefield.wex.replication.storage.DataDirectory;
 import com.wakefield.wex.testsupport.SimulatedDisk;
@@ -169,6 +170,32 @@ class StandbyTest {
         waitUntilEqual();
         assertThat(host.getDisk("data-root").listEntries()).isNotEmpty();
         set.assertConvergence();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"journal-", "output-"})
+    void shouldRepairItsLogsFromTheActiveSite(String namePrefix) {
+        startStandby();
+        set.saveInputs(600);
+        waitUntilEqual();
+        simulation.runFor(Duration.ofSeconds(5));
+        process.crash();
+        List<String> names = disk.listFiles().stream()
+                .filter(name -> name.startsWith(namePrefix))
+                .toList();
+        disk.delete(names.get(0));
+        disk.flipBit(names.get(1), 100, 0);
+
+        startStandby();
+
+        simulation.runUntil(() -> standby != null && standby.isCurrent(), Duration.ofSeconds(10));
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(LogVerifier.verifyJournal(disk, TestReplicaSet.LOG_SIZES, Long.MAX_VALUE, entry -> {})
+                        .isDamaged())
+                .isFalse();
+        assertThat(LogVerifier.verifyOutputLog(disk, TestReplicaSet.LOG_SIZES).isDamaged())
+                .isFalse();
+        assertThat(host.getDisk("data-root").listEntries()).isEmpty();
     }
 
     @Test

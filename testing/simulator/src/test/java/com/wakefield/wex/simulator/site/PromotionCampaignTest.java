@@ -11,12 +11,15 @@ import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.simulator.LedgerMember;
 import com.wakefield.wex.simulator.cluster.Choices;
 import com.wakefield.wex.simulator.cluster.RunLog;
+import com.wakefield.wex.simulator.site.DisasterScenario.Receipt;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,10 +64,11 @@ class PromotionCampaignTest extends PromotionTestBase {
         outputsByGeneration.clear();
         hasLostQuorum = false;
         completeDayCounter = getDayCounter(scenario.getActiveSite());
-        scenario.replaceMembers();
         scenario.waitForAcceptances();
-        int firstReceiptIndex = scenario.getReceipts().size();
-        long startNs = scenario.getReceipts().get(firstReceiptIndex - 1).timestampNs();
+        Set<Receipt> earlierReceipts = new HashSet<>(scenario.listVoidReceipts());
+        scenario.getReceipts().stream()
+                .filter(PromotionTestBase::isCanceledByRecovery)
+                .forEach(earlierReceipts::add);
         damageSites();
         int memberDayCounter = completeDayCounter;
         for (int count = random.nextInt(1, 4); count > 0; count--) {
@@ -90,26 +94,26 @@ class PromotionCampaignTest extends PromotionTestBase {
         }
         completeChanges.removeIf(change -> !readChanges(activeSite).contains(change));
         if (getDayCounter(activeSite) == memberDayCounter) {
-            assertOnlyPrintedLoss(printed, startNs);
+            assertOnlyPrintedLoss(printed, earlierReceipts);
+        } else if (getDayCounter(activeSite) > memberDayCounter) {
+            scenario.replaceMembers();
         }
-        scenario.getMembers().forEach(LedgerMember::crash);
         // A site that has begun a later day follows only from that day on.
         while (getDayCounter(activeSite) < getDayCounter(scenario.getOtherSite())) {
             scenario.beginNextDay();
         }
         scenario.waitForSite(scenario.getOtherSite(), Role.STANDBY);
-        scenario.replaceMembers();
     }
 
-    private void assertOnlyPrintedLoss(String printed, long startNs) {
+    private void assertOnlyPrintedLoss(String printed, Set<Receipt> earlierReceipts) {
         scenario.getMembers().forEach(LedgerMember::start);
         scenario.waitForAcceptances();
         scenario.waitUntil(
                 () -> scenario.getMembers().stream().allMatch(LedgerMember::isCaughtUp), () -> "all members caught up");
-        assertThat(scenario.listVoidReceipts()).as(printed).allMatch(receipt -> isPrintedAsLost(printed, receipt));
+        assertThat(scenario.listVoidReceipts()).as(printed).allMatch(receipt -> earlierReceipts.contains(receipt) || isPrintedAsLost(printed, receipt));
         if (!printed.contains("open orders are canceled")) {
             assertThat(scenario.getReceipts())
-                    .noneMatch(receipt -> receipt.timestampNs() > startNs && isCanceledByRecovery(receipt));
+                    .noneMatch(receipt -> !earlierReceipts.contains(receipt) && isCanceledByRecovery(receipt));
         }
     }
 
@@ -183,6 +187,10 @@ class PromotionCampaignTest extends PromotionTestBase {
         Promotion.Request request = new Promotion.Request(
                 isOldSiteFenced, false, SimulatedOperator.TIMEOUT, random.nextLong(), "operator", "promote");
         RunLog.trace(SimulatedOperator.HOST, "promoting " + site + ": " + request);
+        if (isOldSiteFenced && getDayCounter(site) < completeDayCounter) {
+            // The new site may refuse their trading day, which ends a session.
+            scenario.getMembers().forEach(LedgerMember::crash);
+        }
         List<Role> roles = listActiveRoles();
         SimulatedOperator operator = new SimulatedOperator(site, step -> {
             if (step == disturbedStep) {
