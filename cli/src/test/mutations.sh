@@ -22,3 +22,6 @@ test=simulator.site.PromotionOverlapTest#shouldLeaveOneActiveSiteAndOneStandbyAf
 test=simulator.site.PromotionOverlapTest#shouldLeaveOneActiveSiteAndOneStandbyAfterTwoPromotions \
   define_mutation promote-both-sites Promotion \
   'oldSite.abortPromotion();' ''
+test=simulator.site.PromotionLossTest#shouldTradeOnWhenTheOldSiteReturnsWithItsOwnBeginningOfTheDay \
+  define_mutation follow-with-another-beginning-of-the-day SiteData \
+  'stored[0] != 0 &&' 'false &&'

@@ -116,6 +116,8 @@
     <field name="reason" id="3" type="OptionalUint8" sinceVersion="4" description="Of a halt; see HaltReason.java."/>
     <field name="auctionDelayMs" id="4" type="OptionalInt32" sinceVersion="4"
       description="If above 0, the end of a halt collects orders for this long, and reopens by auction."/>
+    <field name="precautionary" id="5" type="BooleanType" sinceVersion="5"
+      description="The halt has no effect while the market is halted or runs its closing auctions."/>
   </sbe:message>
 
   <sbe:message name="KillSwitchInput" id="40" description="Blocks a member and cancels its orders, or unblocks it.">

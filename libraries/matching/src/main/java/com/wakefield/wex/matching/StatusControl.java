@@ -47,6 +47,9 @@ public final class StatusControl {
     }
 
     void applyHalt(HaltInputDecoder input) {
+        if (Booleans.decode(input.precautionary()) && (state.isMarketHalted || auctions.isClosing)) {
+            return;
+        }
         boolean isHalted = Booleans.decode(input.halted());
         HaltReason reason = isHalted ? HaltReason.fromCode(input.reason()) : HaltReason.NONE;
         int delayMs = isHalted || state.isMarketClosed ? 0 : input.auctionDelayMs();

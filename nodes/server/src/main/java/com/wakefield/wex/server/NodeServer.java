@@ -135,8 +135,9 @@ public final class NodeServer {
             case FIX_GATEWAY -> directory.prepareForReplica(identity, FixGatewayNode::findJournalOrigin);
             default -> directory.prepareForDerivedData(identity);
         }
-        version.site()
-                .ifPresent(site -> SiteData.prepareDirectory(directory, site, new SystemClock().getWallClockNs()));
+        if (node.kind().isReplicated()) {
+            SiteData.prepareDirectory(directory, version, new SystemClock().getWallClockNs());
+        }
     }
 
     /**

@@ -194,6 +194,29 @@ class AuctionRulesTest extends AuctionFixture {
     }
 
     @Test
+    void shouldFinishTheCloseDespiteThePrecautionaryHaltOfAPlannedSwitch() {
+        enterSell(1, 60, "10.05");
+        enterOrder(ACME, Side.BUY, 1, 60, "10.10", TimeInForce.ON_CLOSE);
+        sendInput(ControlInputs.encodeMarketHours(false));
+
+        sendInput(AuctionInputs.encodePrecautionaryHalt());
+
+        assertThat(sendInput(AuctionInputs.encodeStep()))
+                .containsExactly("FILLED #1 60@10.05 leaves=0", "FILLED #1 60@10.05 leaves=0");
+    }
+
+    @Test
+    void shouldHaltAnOpenMarketAsAPrecautionAndKeepTheReasonOfAHaltedOne() {
+        sendInput(AuctionInputs.encodePrecautionaryHalt());
+        assertThat(engine.findBook(ACME).getStatus()).isEqualTo(MarketStatus.HALTED);
+        sendInput(AuctionInputs.encodeHalt(Symbols.ALL, HaltReason.CIRCUIT_BREAKER_1));
+
+        sendInput(AuctionInputs.encodePrecautionaryHalt());
+
+        assertThat(engine.findBook(ACME).getStatusReason()).isEqualTo(HaltReason.CIRCUIT_BREAKER_1);
+    }
+
+    @Test
     void shouldKeepTheFillsOfASequencedAuctionWhileOtherSymbolsTrade() {
         setLimits(MAX_OPEN_ORDERS, 1);
         sendInput(AuctionInputs.encodeHalt(ACME, HaltReason.VOLATILITY));

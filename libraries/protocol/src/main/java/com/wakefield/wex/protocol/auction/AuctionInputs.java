@@ -5,6 +5,7 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.AuctionRulesInputEncoder;
 import com.wakefield.wex.protocol.codec.AuctionStepInputEncoder;
+import com.wakefield.wex.protocol.codec.BooleanType;
 import com.wakefield.wex.protocol.codec.HaltInputEncoder;
 import com.wakefield.wex.protocol.codec.PreOpenInputEncoder;
 import com.wakefield.wex.protocol.codec.TimerInputEncoder;
@@ -39,6 +40,14 @@ public final class AuctionInputs {
     /** Encodes a halt of {@code symbol}, or of the market for {@link Symbols#ALL}. */
     public static DirectBuffer encodeHalt(long symbol, HaltReason reason) {
         return encodeHaltInput(symbol, true, reason, 0);
+    }
+
+    /** Encodes a halt of the market that leaves an earlier halt, and a close in progress, as they are. */
+    public static DirectBuffer encodePrecautionaryHalt() {
+        HaltInputEncoder encoder = new HaltInputEncoder();
+        DirectBuffer frame = Frame.allocate(encoder);
+        encoder.symbol(Symbols.ALL).halted(BooleanType.TRUE).precautionary(BooleanType.TRUE);
+        return frame;
     }
 
     /** Encodes the end of a halt, with a reopening auction after {@code auctionDelayMs} unless that is 0. */

@@ -62,14 +62,23 @@ public final class FencedJournal {
         }
     }
 
-    /** {@code recordDisk} has the start records of this host. */
-    public JournalEvidence readEvidence(Disk recordDisk) {
+    /**
+     * {@code recordDisk} has the start records of this host. Unless {@code wasActive}, they are from before its site
+     * was replaced, and may be of another beginning of the day.
+     */
+    public JournalEvidence readEvidence(Disk recordDisk, boolean wasActive) {
         List<SavedEntry> savedEntries = new ArrayList<>(ExternalSavedEnd.readEntries(recordDisk, identity));
         long savedPosition = SavedEndRecord.readPosition(disk);
         boolean hasStarted = StartRecord.hasDayBegun(recordDisk, identity);
         int servedRecoveryNumber =
                 StartRecord.readLastRecovery(recordDisk, identity).number();
         savedEntries.add(new SavedEntry(Recoveries.moveCounter(0, servedRecoveryNumber), 0, List.of()));
+        int highestRecoveryNumber = savedEntries.stream()
+                .mapToInt(SavedEntry::getRecoveryNumber)
+                .reduce((int) ValueFile.read(disk, DataDirectory.RECOVERY_FILE_NAME, 1)[0], Math::max);
+        if (!wasActive) {
+            savedEntries.clear();
+        }
         SnapshotStore.readHeaders(disk)
                 .map(SnapshotStore.Header::journalIndex)
                 .findFirst()
@@ -82,9 +91,7 @@ public final class FencedJournal {
                 !ReplicaState.hasRecoveredIn(disk) || index.getEndPosition() == 0,
                 Math.max(savedPosition, hasStarted ? LogRecord.HEADER_LENGTH : 0),
                 savedEntries,
-                savedEntries.stream()
-                        .mapToInt(SavedEntry::getRecoveryNumber)
-                        .reduce((int) ValueFile.read(disk, DataDirectory.RECOVERY_FILE_NAME, 1)[0], Math::max),
+                highestRecoveryNumber,
                 HaltMarker.readCause(disk).orElse(""));
     }
 

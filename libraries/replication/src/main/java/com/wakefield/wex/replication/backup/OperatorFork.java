@@ -8,6 +8,7 @@ import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.Symbols;
+import com.wakefield.wex.protocol.auction.AuctionInputs;
 import com.wakefield.wex.protocol.codec.FixRestoreInputEncoder;
 import com.wakefield.wex.protocol.control.ControlInputs;
 import com.wakefield.wex.replication.segment.LogSizes;
@@ -88,7 +89,10 @@ public record OperatorFork(
     }
 
     private List<DirectBuffer> listPartitionInputs(ClusterConfig config) {
-        return List.of(ControlInputs.encodeHalt(Symbols.ALL, true), encodeRecovery(config), encodeAudit());
+        // After a loss, an order that is kept may have been canceled, so no auction may run.
+        DirectBuffer halt =
+                lossless ? AuctionInputs.encodePrecautionaryHalt() : ControlInputs.encodeHalt(Symbols.ALL, true);
+        return List.of(halt, encodeRecovery(config), encodeAudit());
     }
 
     private DirectBuffer encodeRecovery(ClusterConfig config) {

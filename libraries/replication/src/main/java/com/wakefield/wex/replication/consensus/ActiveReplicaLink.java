@@ -43,7 +43,8 @@ final class ActiveReplicaLink implements ConnectionHandler, AutoCloseable {
 
     @Override
     public void onFrame(Connection connection, Frame frame) {
-        if (frame.getType() == RepairResponseDecoder.TEMPLATE_ID || frame.getType() == SegmentChunkDecoder.TEMPLATE_ID) {
+        if (frame.getType() == RepairResponseDecoder.TEMPLATE_ID
+                || frame.getType() == SegmentChunkDecoder.TEMPLATE_ID) {
             responseHandler.accept(connection, frame);
         }
     }

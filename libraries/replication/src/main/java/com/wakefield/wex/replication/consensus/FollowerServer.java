@@ -146,7 +146,8 @@ public final class FollowerServer {
                 case LinkProbeDecoder.TEMPLATE_ID -> LinkProber.answerProbe(loop, connection, probeReplyEncoder);
                 case EnableCompressionDecoder.TEMPLATE_ID -> compressed = true;
                 case JournalQueryDecoder.TEMPLATE_ID -> sendJournalInfo();
-                case RepairRequestDecoder.TEMPLATE_ID, SegmentRequestDecoder.TEMPLATE_ID -> replica.sendRecords(connection, frame);
+                case RepairRequestDecoder.TEMPLATE_ID, SegmentRequestDecoder.TEMPLATE_ID ->
+                    replica.sendRecords(connection, frame);
                 case SnapshotRequestDecoder.TEMPLATE_ID ->
                     replica.sendSnapshotChunk(connection, frame.decode(new SnapshotRequestDecoder()));
                 default -> throw frame.createUnexpectedTypeException();

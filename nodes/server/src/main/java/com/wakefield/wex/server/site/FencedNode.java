@@ -90,7 +90,7 @@ public final class FencedNode implements ManagedNode {
 
     @Override
     public void registerOperations(OperationRegistry registry) {
-        registry.register(READ_EVIDENCE, (operator, request) -> journal.readEvidence(recordDisk));
+        registry.register(READ_EVIDENCE, (operator, request) -> journal.readEvidence(recordDisk, wasActive));
         registry.register(READ_CUT, (operator, range) -> journal.readCutAt(range.endPosition()));
         registry.register(READ_ENTRIES, (operator, range) -> readEntries(range));
         registry.register(APPEND_ENTRIES, (operator, entries) -> {

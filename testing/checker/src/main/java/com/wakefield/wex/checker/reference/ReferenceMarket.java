@@ -274,6 +274,9 @@ final class ReferenceMarket {
 
     private void applyHalt(HaltInputDecoder command) {
         long symbol = command.symbol();
+        if (Booleans.decode(command.precautionary()) && (auctions.isClosing || haltReasons.containsKey(Symbols.ALL))) {
+            return;
+        }
         if (!Booleans.decode(command.halted())) {
             HaltReason endedReason = haltReasons.remove(symbol);
             if (endedReason != null) {

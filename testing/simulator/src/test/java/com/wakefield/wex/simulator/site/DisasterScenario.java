@@ -16,6 +16,8 @@ import com.wakefield.wex.config.cluster.NodeCounts;
 import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.config.market.Listings;
+import com.wakefield.wex.config.market.LostHistory;
+import com.wakefield.wex.config.market.StartOfDayFile;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
@@ -31,7 +33,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -200,7 +204,14 @@ final class DisasterScenario {
         waitForAcceptances();
     }
 
-    static ConfigFiles deriveNextDay(ConfigFiles files) {
+    /** After a loss, the day is renumbered. Its start-of-day file then holds only the number. */
+    static ConfigFiles deriveNextDay(ConfigFiles oldFiles) {
+        Map<String, String> texts = new HashMap<>(oldFiles.textsByName());
+        Optional.ofNullable(texts.get(LostHistory.FILE_NAME))
+                .map(text -> Integer.parseInt(
+                        text.substring(text.lastIndexOf(',') + 1).strip()))
+                .ifPresent(number -> texts.put(StartOfDayFile.NAME, Integer.toString(number + 1)));
+        ConfigFiles files = new ConfigFiles(oldFiles.revision(), texts);
         ClusterFile file = files.parseClusterFile(Path.of(""));
         LocalDate date = ClusterDay.parseDate(file.day().tradingDay()).plusDays(1);
         return files.withClusterFile(

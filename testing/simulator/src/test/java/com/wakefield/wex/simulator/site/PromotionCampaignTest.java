@@ -110,7 +110,9 @@ class PromotionCampaignTest extends PromotionTestBase {
         scenario.waitForAcceptances();
         scenario.waitUntil(
                 () -> scenario.getMembers().stream().allMatch(LedgerMember::isCaughtUp), () -> "all members caught up");
-        assertThat(scenario.listVoidReceipts()).as(printed).allMatch(receipt -> earlierReceipts.contains(receipt) || isPrintedAsLost(printed, receipt));
+        assertThat(scenario.listVoidReceipts())
+                .as(printed)
+                .allMatch(receipt -> earlierReceipts.contains(receipt) || isPrintedAsLost(printed, receipt));
         if (!printed.contains("open orders are canceled")) {
             assertThat(scenario.getReceipts())
                     .noneMatch(receipt -> !earlierReceipts.contains(receipt) && isCanceledByRecovery(receipt));

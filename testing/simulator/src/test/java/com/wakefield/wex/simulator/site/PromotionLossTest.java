@@ -14,6 +14,7 @@ import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.replication.segment.LogSizes;
 import com.wakefield.wex.replication.segment.SegmentDirectory;
 import com.wakefield.wex.replication.storage.DataDirectory;
+import com.wakefield.wex.simulator.LedgerMember;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -252,6 +253,29 @@ class PromotionLossTest extends PromotionTestBase {
             scenario.waitForAcceptances();
             assertThat(output.toString()).contains("open orders are kept");
             assertThat(scenario.listVoidReceipts()).isNotEmpty().isEqualTo(voidReceipts);
+        });
+    }
+
+    @Test
+    void shouldTradeOnWhenTheOldSiteReturnsWithItsOwnBeginningOfTheDay() {
+        runOnSmallSites(66, () -> {
+            SimulatedSite oldSite = scenario.getActiveSite();
+            cutSites();
+            scenario.beginNextDay();
+            runFor(2_000);
+            oldSite.losePower();
+            scenario.getMembers().forEach(LedgerMember::crash);
+            runPromotion(true);
+            scenario.resumeAtOtherSite();
+            scenario.beginNextDay();
+
+            oldSite.setBlocked(scenario.getActiveSite(), false);
+            scenario.waitForSite(oldSite, Role.STANDBY);
+
+            output.getBuffer().setLength(0);
+            runPromotion(false);
+            scenario.resumeAtOtherSite();
+            assertNoLoss();
         });
     }
 

@@ -13,6 +13,8 @@ import com.wakefield.wex.config.cluster.ClusterSettings;
 import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.config.cluster.NodePlanner;
+import com.wakefield.wex.config.market.MarketCommand;
+import com.wakefield.wex.config.market.StartOfDayFile;
 import com.wakefield.wex.replication.segment.LogSizes;
 import com.wakefield.wex.simulator.cluster.RunParameters;
 import com.wakefield.wex.testsupport.Simulation;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** One of the two sites of an exchange. Each node has a host of its own, with its own copy of the configuration. */
 final class SimulatedSite {
@@ -76,13 +79,22 @@ final class SimulatedSite {
         ClusterDirectory directory = new ClusterDirectory(Path.of(name), files.parseClusterFile(Path.of(name)));
         ClusterDay day = directory.clusterFile().day();
         ClusterConfig config = new ClusterConfig(
-                        day.tradingDay(),
-                        template.settings(),
-                        directory.getNodes(),
-                        template.listings(),
-                        template.accounts(),
-                        template.clusterSecret())
-                .withDay(day);
+                day,
+                template.settings(),
+                directory.getNodes(),
+                template.listings(),
+                template.accounts(),
+                template.clusterSecret(),
+                template.tls(),
+                template.members(),
+                template.removedSessions(),
+                Stream.concat(
+                                Stream.ofNullable(files.textsByName().get(StartOfDayFile.NAME))
+                                        .map(number -> new MarketCommand(MarketCommand.Action.RENUMBER, number)),
+                                template.startOfDayCommands().stream())
+                        .toList(),
+                template.renamedSymbols(),
+                template.revision());
         return new ConfigVersion(files, directory, config, List.of(), List.of(), SiteFile.find(files));
     }
 

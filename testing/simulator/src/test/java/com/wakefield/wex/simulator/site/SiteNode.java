@@ -280,9 +280,9 @@ final class SiteNode extends SupervisedProcess implements SiteMonitor.ConfigHold
             } else {
                 directory.prepareForDerivedData(DataIdentity.forNode(cluster, config));
             }
-            version.site()
-                    .ifPresent(siteFile -> SiteData.prepareDirectory(
-                            directory, siteFile, loop.getClock().getWallClockNs()));
+            if (config.kind().isReplicated()) {
+                SiteData.prepareDirectory(directory, version, loop.getClock().getWallClockNs());
+            }
             loop.setNodeIdentity(cluster.getNodeIdentity(config));
             if (role != SiteFile.Role.ACTIVE) {
                 return PassiveNodes.createNode(
