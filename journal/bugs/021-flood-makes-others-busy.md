@@ -41,7 +41,8 @@ The other members' share of `BUSY` did not improve there: 6, 4 and 4% against 4,
 
 **Reopened.** With no transit allowance, a flood of cancels again makes most of another member's orders at that gateway busy. The cause is not established.
 The window limits a flood to an eighth only while another session has an input in flight. Applying that always did not help: 82 and 93% were busy, against 0 to 4% without a flood and 4 to 6% in a flood of orders.
-It was not kept. The other runs had 11 to 94% without a flood, and show nothing.
+It was not kept. The other runs had 11 to 94% without a flood, and show nothing. In one with 6% without a flood and 74% with it, the gateway refused the orders itself, for their deadline.
+Its iterations took 2.2 ms on average and forwarded about 570 cancels each, with no dominant method. A much smaller share of the window for a flood would shorten them, and has not been tried.
 
 In the simulator, a flood whose answers are read promptly refuses at most 1 of 200 orders. If the flooder reads irregularly, 14 are refused, with or without that change. Its reports are then replayed over the link that
 also carries the others' answers, which may be the cause on real processes too. `CancelFloodTest.shouldRefuseNoOtherMembersOrdersWhileAFlooderReadsIrregularly` is expected to fail.

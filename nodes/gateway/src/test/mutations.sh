@@ -162,6 +162,12 @@ test=gateway.session.SessionInUseTest#shouldRejectASecondClientOfADropCopy \
 test=gateway.session.SessionInUseTest#shouldEndALoginWhoseRefusalIsLost \
   define_mutation wait-for-a-refused-login-forever MemberLogin \
   'effectProbes[partition].precedes(status)' 'false'
+test=gateway.session.ResumeAfterRestoreTest#shouldNotLetASupersededHostWithAHigherLoginNumberRetakeTheSession \
+  define_mutation miss-a-takeover-after-a-restore ResumePositions \
+  '!ids.contains(historyId)' 'false'
+test=gateway.session.ResumeAfterRestoreTest#shouldNotVoidTheReportsOfARemovedSessionThatTheJournalHasKept \
+  define_mutation void-a-removed-stream-that-survived ResumePositions \
+  'point.lastSequence() > 0 || ' ''
 test=gateway.session.GatewayDrainTest#shouldRefuseNoOrderThatIsStillOnItsWayToThePartition \
   define_mutation drain-before-the-answers MemberConnection \
   'requireNonNull(login).awaitsAnswer()' 'false'

@@ -272,6 +272,23 @@ class OrderTrackerTest {
         assertThat(tracker.getOrders()).isEmpty();
     }
 
+    @Test
+    void shouldWithdrawAQuoteWhoseReplaceIsUndecidedWhileAnotherPartitionIsDown() {
+        tracker.setQuote(ACME, Side.BUY, 100, TEN_DOLLARS);
+        exchange.runForMs(100);
+        exchange.pauseNodes(exchange.getConfig().getNodes(NodeKind.REPLICA));
+        tracker.setQuote(ACME, Side.BUY, 200, TEN_DOLLARS);
+        process.resetConnections(1);
+        exchange.waitUntil(() -> reportTypes.contains(ReportType.UNAVAILABLE));
+        exchange.resumePartition(0);
+        exchange.runForMs(3_000);
+
+        tracker.setQuote(ACME, Side.BUY, 0, 0);
+        exchange.runForMs(100);
+
+        assertThat(tracker.getOrders()).isEmpty();
+    }
+
     /** Fills cross replaces, answers are lost, and resends meet a partition that is down. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})

@@ -102,6 +102,8 @@ public final class Member extends SupervisedProcess {
         if (!isCurrent(process)) {
             return;
         }
+        // A later process must be able to displace an earlier one.
+        boolean isExclusive = sessions.isEmpty() && !account.protocol().isTrading();
         boolean resumes = !sessions.isEmpty() && random.nextBoolean();
         SessionOptions options = new SessionOptions(
                         cluster.drawEndpoints(NodeKind.GATEWAY, Service.ORDER),
@@ -110,15 +112,11 @@ public final class Member extends SupervisedProcess {
                         random.nextInt(4) == 0 ? ReplayStart.LOGIN : ReplayStart.START_OF_DAY,
                         resumes ? getNewestSession().getSession().getStreamPositions() : List.of())
                 .withHighestSentOrderId(highestSentOrderId)
-                // A later process must be able to displace an earlier one.
-                .withLoginFlags(
-                        sessions.isEmpty() && !account.protocol().isTrading()
-                                ? LoginFlags.REJECT_IF_IN_USE
-                                : LoginFlags.NONE);
+                .withLoginFlags(isExclusive ? LoginFlags.REJECT_IF_IN_USE : LoginFlags.NONE);
         String historyName = getName() + "#" + sessions.size();
         sessions.add(new RecordedSession(cluster, process, historyName, account.session(), options, this::onReport));
         sessionProcess = process;
-        process.setFailureHandler(failure -> onFailure(historyName, failure));
+        process.setFailureHandler(failure -> onFailure(historyName, isExclusive, failure));
     }
 
     private boolean hasSession() {
@@ -157,11 +155,11 @@ public final class Member extends SupervisedProcess {
     }
 
     /** A delayed login of an earlier process can also take the session from a later one, which then starts again. */
-    private void onFailure(String historyName, RuntimeException failure) {
+    private void onFailure(String historyName, boolean isExclusive, RuntimeException failure) {
         String message = String.valueOf(failure.getMessage());
         if (sessions.size() == 1
                 || !(message.contains("another login took over")
-                        || message.endsWith(TradingSession.SESSION_IN_USE_CAUSE))) {
+                        || (isExclusive && message.endsWith(TradingSession.SESSION_IN_USE_CAUSE)))) {
             throw new AssertionError(historyName + " failed: " + failure, failure);
         }
         RunLog.record(historyName, "client: superseded by another login");

@@ -166,7 +166,9 @@ public final class OrderTracker implements AutoCloseable {
     }
 
     public void cancel(TrackedOrder order) {
-        addRequest(session.cancel(order.getFirstOrderId(), order.getSymbol()), order);
+        long requestId = session.cancel(order.getFirstOrderId(), order.getSymbol());
+        addRequest(requestId, order);
+        order.onCancel(requestId);
     }
 
     /**
@@ -183,7 +185,7 @@ public final class OrderTracker implements AutoCloseable {
         if (!isReady() || orders.stream().anyMatch(TrackedOrder::isPending)) {
             // One partition's outage must not leave the quotes in the others.
             if (quantity == 0 && session.isLoggedIn()) {
-                orders.stream().filter(order -> !order.isPending()).forEach(this::cancel);
+                orders.stream().filter(order -> !order.hasPendingCancel()).forEach(this::cancel);
             }
             return false;
         }

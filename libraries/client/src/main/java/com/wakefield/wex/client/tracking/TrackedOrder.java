@@ -21,6 +21,7 @@ public final class TrackedOrder {
     private boolean accepted;
     private boolean isQuote;
     private long enterRequestId;
+    private long cancelRequestId;
     private int pendingRequestCount;
 
     TrackedOrder(int session, long firstOrderId, long symbol, Side side, int price, int quantity) {
@@ -92,9 +93,20 @@ public final class TrackedOrder {
         pendingRequestCount++;
     }
 
+    void onCancel(long requestId) {
+        cancelRequestId = requestId;
+    }
+
+    boolean hasPendingCancel() {
+        return cancelRequestId != 0;
+    }
+
     /** Call this after {@link #applyEvent}, once the request's outcome is final. */
     void onAnswer(long requestId) {
         pendingRequestCount--;
+        if (requestId == cancelRequestId) {
+            cancelRequestId = 0;
+        }
         if (!accepted && requestId == enterRequestId) {
             leavesQuantity = 0;
         }

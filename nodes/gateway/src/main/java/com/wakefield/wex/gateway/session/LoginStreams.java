@@ -1,5 +1,7 @@
 package com.wakefield.wex.gateway.session;
 
+import static java.util.Objects.requireNonNull;
+
 import com.wakefield.wex.gateway.forwarding.PartitionClient;
 import com.wakefield.wex.gateway.reports.MemberOutput;
 import com.wakefield.wex.gateway.reports.ReportMerger;
@@ -15,9 +17,8 @@ import com.wakefield.wex.protocol.codec.StreamOpenedEncoder;
 import com.wakefield.wex.protocol.codec.StreamSegmentsEncoder;
 import com.wakefield.wex.protocol.history.StreamHistory;
 import com.wakefield.wex.transport.EventLoop;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -30,7 +31,7 @@ final class LoginStreams {
     private final EventLoop loop;
     private final MemberConnection member;
     private final int partitionCount;
-    private final List<RoutedStream> streams = new ArrayList<>();
+    private final Map<ReportStream, RoutedStream> streams = new LinkedHashMap<>();
 
     /** By stream, the last report that is known to precede LoginAccepted, if the member asks to skip those. */
     private final Map<ReportStream, Long> skippedSequences = new HashMap<>();
@@ -66,7 +67,7 @@ final class LoginStreams {
                                     loop, output, member.getMergeBudget(), sessions.size() * partitionCount))
                     .addInput(() -> partition.getReportRouter().resumeStream(added)));
         }
-        streams.add(new RoutedStream(partition.getIndex(), partition.getReportRouter(), added));
+        streams.put(added, new RoutedStream(partition.getIndex(), partition.getReportRouter(), added));
         partition.getReportRouter().addStream(added);
         return added;
     }
@@ -86,6 +87,10 @@ final class LoginStreams {
         if (point.outcome() == ResumePoint.Outcome.REJECT) {
             return false;
         }
+        if (!member.getReadableSessions().contains(stream.getSession())) {
+            closeRemovedStream(partition, stream);
+            return true;
+        }
         // StreamOpened moves the member's position back, so a disconnection after it would lose the notice.
         if (point.outcome() == ResumePoint.Outcome.VOID_LATER_REPORTS) {
             sendVoidNotice(stream.getSession(), partition, point.lastSequence());
@@ -104,19 +109,9 @@ final class LoginStreams {
         return true;
     }
 
-    /** Voids the member's reports of the sessions that a restore has removed, and returns true, if it can have. */
-    boolean tryVoidRemovedStreams(int partition, ReportStream ownStream) {
-        ResumePositions positions = member.getResumePositions();
-        if (!positions.hasOnlyLostRemovedStreams(partition, ownStream.getHistory())) {
-            return false;
-        }
-        positions.listVoidSessions(partition).forEach(session -> sendVoidNotice(session, partition, 0));
-        return true;
-    }
-
     /** Asks for the status of each stream of {@code partition} that is not open. */
     void requestStatuses(PartitionClient partition) {
-        streams.stream()
+        streams.values().stream()
                 .filter(routed -> routed.router() == partition.getReportRouter()
                         && !routed.stream().isOpen())
                 .forEach(routed -> routed.router().requestStatus(routed.stream()));
@@ -132,7 +127,7 @@ final class LoginStreams {
 
     SentReports copySentReports() {
         SentReports sent = new SentReports(member.getAccount().session(), partitionCount);
-        for (RoutedStream routed : streams) {
+        for (RoutedStream routed : streams.values()) {
             ReportStream stream = routed.stream();
             sent.addStream(
                     stream.getSession(),
@@ -144,6 +139,13 @@ final class LoginStreams {
             sent.addBufferedBytes(member.getConnection().getPendingBytes());
         }
         return sent;
+    }
+
+    private void closeRemovedStream(int partition, ReportStream stream) {
+        if (member.getResumePositions().getLastSequence(stream.getSession(), partition, 0) > 0) {
+            sendVoidNotice(stream.getSession(), partition, 0);
+        }
+        requireNonNull(streams.remove(stream)).router().removeStream(stream);
     }
 
     private void sendVoidNotice(int session, int partition, long lastValidSequence) {
@@ -173,11 +175,11 @@ final class LoginStreams {
     }
 
     void resumeStreams() {
-        streams.forEach(routed -> routed.router().resumeStream(routed.stream()));
+        streams.values().forEach(routed -> routed.router().resumeStream(routed.stream()));
     }
 
     void close() {
-        streams.forEach(routed -> routed.router().removeStream(routed.stream()));
+        streams.values().forEach(routed -> routed.router().removeStream(routed.stream()));
         streams.clear();
         mergers.values().forEach(ReportMerger::close);
         mergers.clear();

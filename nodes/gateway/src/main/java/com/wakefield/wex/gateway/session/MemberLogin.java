@@ -26,6 +26,7 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
 import com.wakefield.wex.transport.liveness.Timeouts;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -218,7 +219,9 @@ public final class MemberLogin {
                 partition, output, id.session(), (stream, status) -> onOwnStatus(index, stream, status));
         resumeChecks[index] = new ResumeCheck(partition, ownStream, member.getResumePositions(), id);
         if (!isTrading) {
-            for (int session : member.getReadableSessions()) {
+            List<Integer> sessions = new ArrayList<>(member.getReadableSessions());
+            sessions.addAll(member.getResumePositions().listRemovedSessions(index));
+            for (int session : sessions) {
                 resumeChecks[index].addStream(streams.addStream(
                         partition, output, session, (stream, status) -> onCopiedStatus(index, stream, status)));
             }
@@ -257,10 +260,8 @@ public final class MemberLogin {
         if (isTrading) {
             meter.onLoginConfirmed(partition, status.lastReportSequence());
             openStream(partition, stream, status);
-        } else if (streams.tryVoidRemovedStreams(partition, stream)) {
-            streams.requestStatuses(partitions.get(partition));
         } else {
-            rejectPosition(partition, stream, id.number());
+            streams.requestStatuses(partitions.get(partition));
         }
         requestRouter.resolveCancels(partition);
         routes[partition].confirm(status);

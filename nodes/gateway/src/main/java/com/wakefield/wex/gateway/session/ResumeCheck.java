@@ -39,7 +39,7 @@ final class ResumeCheck {
         this.ownStream = ownStream;
         this.openingLoginNumber = positions.getOpeningLoginNumber(partition.getIndex());
         this.probe = new LoginProbe(partition, login, LoginFlags.NONE);
-        if (openingLoginNumber != 0 || positions.hasRemovedStreams()) {
+        if (openingLoginNumber != 0) {
             uncheckedStreams.add(ownStream);
         }
         addStream(ownStream);
@@ -92,11 +92,7 @@ final class ResumeCheck {
         isOwnStatusCurrent = probe.precedes(status);
 
         boolean mayBeValid = !uncheckedStreams.contains(ownStream)
-                || recordResult(
-                        ownStream,
-                        status,
-                        isPositionValid(ownStream, status)
-                                && positions.hasOnlyLostRemovedStreams(partition.getIndex(), ownStream.getHistory()));
+                || recordResult(ownStream, status, isPositionValid(ownStream, status));
         if (isOwnLogin
                 && isValid()
                 && ownStream.getHistory().hasHistoryAfter(status.loginEpoch())

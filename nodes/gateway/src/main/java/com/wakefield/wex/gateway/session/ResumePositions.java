@@ -5,6 +5,7 @@ import com.wakefield.wex.gateway.reports.ReportStream;
 import com.wakefield.wex.gateway.session.ResumePoint.Outcome;
 import com.wakefield.wex.gateway.session.ResumePoint.StreamEnd;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.codec.ResumeStreamDecoder;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
@@ -13,7 +14,7 @@ import com.wakefield.wex.protocol.history.History;
 import com.wakefield.wex.protocol.history.StreamHistory;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,19 +24,16 @@ import org.agrona.collections.LongHashSet;
 /** Where a member asks each of its streams to start. */
 final class ResumePositions {
     /** Bounds the memory of a login that names sessions which it may not read. */
-    private static final int MAX_REMOVED_STREAM_COUNT = 65_536;
+    private static final int MAX_REMOVED_STREAM_COUNT = 16_384;
 
     private record StreamKey(int session, int partition) {}
-
-    /** A position in a session that the configuration lacks. {@code historyId} is the newest that the member knows. */
-    private record RemovedStream(long lastSequence, long historyId) {}
 
     private final Set<Integer> readableSessions;
     private final int partitionCount;
     private final int[] openingLoginNumbers;
     private final Map<StreamKey, Long> lastSequences = new HashMap<>();
     private final Map<StreamKey, StreamHistory> histories = new HashMap<>();
-    private final Map<StreamKey, RemovedStream> removedStreams = new LinkedHashMap<>();
+    private final Set<StreamKey> removedStreams = new LinkedHashSet<>();
     private final Int2ObjectHashMap<LongHashSet> historyIdsByPartition = new Int2ObjectHashMap<>();
     private final BitSet resumedPartitions = new BitSet();
     private final long[] openingHistoryIds;
@@ -65,13 +63,16 @@ final class ResumePositions {
         }
         StreamKey key = new StreamKey(resume.session(), resume.partition());
         if (readableSessions.contains(resume.session())) {
-            lastSequences.put(key, resume.lastReportSequence());
             resumedPartitions.set(resume.partition());
-        } else if (acceptsRemovedStreams && removedStreams.size() < MAX_REMOVED_STREAM_COUNT) {
-            removedStreams.put(key, new RemovedStream(resume.lastReportSequence(), History.NO_ID));
+        } else if (acceptsRemovedStreams
+                && resume.session() >= 1
+                && resume.session() <= MarketRules.MAX_SESSION
+                && removedStreams.size() < MAX_REMOVED_STREAM_COUNT) {
+            removedStreams.add(key);
         } else {
             return false;
         }
+        lastSequences.put(key, resume.lastReportSequence());
 
         openingLoginNumbers[resume.partition()] =
                 Math.max(openingLoginNumbers[resume.partition()], resume.openingLoginNumber());
@@ -92,15 +93,13 @@ final class ResumePositions {
     void addHistory(Frame message) {
         StreamSegmentsDecoder stream = message.decode(new StreamSegmentsDecoder());
         StreamKey key = new StreamKey(stream.session(), stream.partition());
-        if (!lastSequences.containsKey(key) && !removedStreams.containsKey(key)) {
+        if (!lastSequences.containsKey(key)) {
             throw new ProtocolException("StreamSegments of session " + key.session() + " in partition "
                     + key.partition() + " follows no ResumeStream");
         }
         StreamHistory history = StreamHistory.decodePayload(message, stream);
         long lastHistoryId = history.getHistoryIdAt(Long.MAX_VALUE);
-        if (removedStreams.containsKey(key)) {
-            removedStreams.put(key, new RemovedStream(removedStreams.get(key).lastSequence(), lastHistoryId));
-        } else if (histories.put(key, history) == null && lastHistoryId != History.NO_ID) {
+        if (histories.put(key, history) == null && lastHistoryId != History.NO_ID && !removedStreams.contains(key)) {
             openingHistoryIds[key.partition()] = lastHistoryId;
             LongHashSet ids = historyIdsByPartition.computeIfAbsent(key.partition(), unused -> new LongHashSet());
             history.segments().forEach(segment -> ids.add(segment.historyId()));
@@ -126,22 +125,11 @@ final class ResumePositions {
         return !removedStreams.isEmpty();
     }
 
-    /** Returns whether a loss can explain the reports of each removed session: they are of an earlier history. */
-    boolean hasOnlyLostRemovedStreams(int partition, StreamHistory currentHistory) {
-        long currentId = currentHistory.getLast().historyId();
-        return removedStreams.entrySet().stream()
-                .filter(entry -> entry.getKey().partition() == partition)
-                .map(Map.Entry::getValue)
-                .allMatch(stream -> stream.historyId() != History.NO_ID
-                        && (stream.historyId() != currentId || stream.lastSequence() == 0));
-    }
-
-    /** Returns the removed sessions of which the member has reports from {@code partition}. */
-    List<Integer> listVoidSessions(int partition) {
-        return removedStreams.entrySet().stream()
-                .filter(entry -> entry.getKey().partition() == partition
-                        && entry.getValue().lastSequence() > 0)
-                .map(entry -> entry.getKey().session())
+    /** Returns the sessions with a position in {@code partition} that the configuration lacks. */
+    List<Integer> listRemovedSessions(int partition) {
+        return removedStreams.stream()
+                .filter(key -> key.partition() == partition)
+                .map(StreamKey::session)
                 .toList();
     }
 
@@ -162,7 +150,10 @@ final class ResumePositions {
         ResumePoint point = ResumePoint.resolve(
                 member, new StreamEnd(status.lastReportSequence(), stream.getHistory()), lastLoginEpochs[partition]);
         lastForkHistoryId = point.forkHistoryId();
-        return point.outcome() == Outcome.VOID_LATER_REPORTS && !acceptsVoidNotice
+        // The member may not read a removed stream, so it can go on only if the partition has lost all of its reports.
+        boolean hasUnreadableReports = removedStreams.contains(key)
+                && (point.lastSequence() > 0 || member.history().equals(StreamHistory.UNKNOWN));
+        return hasUnreadableReports || (point.outcome() == Outcome.VOID_LATER_REPORTS && !acceptsVoidNotice)
                 ? new ResumePoint(Outcome.REJECT, point.lastSequence(), point.forkHistoryId())
                 : point;
     }

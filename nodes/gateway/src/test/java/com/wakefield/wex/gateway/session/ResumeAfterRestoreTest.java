@@ -275,6 +275,18 @@ class ResumeAfterRestoreTest {
     }
 
     @Test
+    void shouldNotVoidTheReportsOfARemovedSessionThatTheJournalHasKept() {
+        TestMember seller = exchange.logIn(2);
+        TestMember dropCopy = exchange.logIn(exchange.assignAllSessionsToDropCopy(0), 0);
+        enterOrders(seller, Side.SELL, 1, 1, 100);
+
+        restoreReplicas(List.of(seller), () -> {});
+
+        assertThat(dropCopy.getReportTypes()).containsExactly(ACCEPTED);
+        assertThat(dropCopy.getTerminationCause()).contains("report that does not exist");
+    }
+
+    @Test
     void shouldRejectADropCopyThatNamesAnotherMembersStreamOfTheCurrentHistory() {
         TestMember seller = exchange.logIn(2);
         enterOrders(seller, Side.SELL, 1, 1, 100);
@@ -286,21 +298,19 @@ class ResumeAfterRestoreTest {
         assertThat(dropCopy.getReports()).isEmpty();
     }
 
-    /** A login that is accepted while the partitions are down is checked only by their primaries. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void shouldNotLetASupersededHostWithAHigherLoginNumberRetakeTheSession(boolean returnsInAnOutage) {
-        restoreReplicas(List.of(buyer), () -> reconnectBuyer(3));
+        restoreReplicas(exchange.getConfig().getNodes(NodeKind.REPLICA), List.of(buyer), () -> reconnectBuyer(3));
         TestMember standby = exchange.logIn(1);
         if (returnsInAnOutage) {
-            exchange.pauseNodes(exchange.getReplicas(0));
-            exchange.pauseNodes(exchange.getReplicas(1));
-            exchange.runForMs(5_000);
+            exchange.pausePartition(0);
+            exchange.pausePartition(1);
         }
 
         buyer.getProcess().resume();
-        exchange.waitUntil(() -> buyer.isTerminated()
-                || buyer.getDisconnectCount() > 3 && buyer.getSession().isLoggedIn());
+        exchange.runForMs(3_000);
+        assertThat(buyer.getSession().isLoggedIn()).isEqualTo(returnsInAnOutage);
         exchange.resumePartition(0);
         exchange.resumePartition(1);
         exchange.runForMs(5_000);
@@ -313,7 +323,8 @@ class ResumeAfterRestoreTest {
     void shouldLetAHostContinueWhoseTakeoverTheRestoreHasLost() {
         List<TestMember> standbys = new ArrayList<>();
 
-        restoreReplicas(List.of(), () -> standbys.add(exchange.logIn(1)));
+        restoreReplicas(
+                exchange.getConfig().getNodes(NodeKind.REPLICA), List.of(), () -> standbys.add(exchange.logIn(1)));
 
         assertThat(standbys.get(0).getSession().isCaughtUp()).isTrue();
     }
@@ -357,7 +368,10 @@ class ResumeAfterRestoreTest {
     }
 
     private void restoreReplicas(List<TestMember> lateMembers, Runnable lostAction) {
-        List<NodeConfig> replicas = exchange.getReplicas(0);
+        restoreReplicas(exchange.getReplicas(0), lateMembers, lostAction);
+    }
+
+    private void restoreReplicas(List<NodeConfig> replicas, List<TestMember> lateMembers, Runnable lostAction) {
         List<NodeConfig> nodes = Stream.concat(
                         replicas.stream(), exchange.getConfig().getNodes(NodeKind.GATEWAY).stream())
                 .toList();
