@@ -11,3 +11,4 @@ Status: fixed.
 **Fix.** A fence names the generation that it ends. The command reserves its last change at its own site, and then reserves the other site, which makes a promotion there fail. See [the design](../promotion.md#overlapping-promotions).
 
 **Test.** `PromotionOverlapTest.shouldLeaveOneActiveSiteAndOneStandbyAfterTwoPromotions` pauses one command before each step, in both directions.
+`PromotionCampaignTest` then found that a forced promotion went on after it had read the other site's later generation; `shouldNotForceAPromotionPastASwitchBackThatItSees` covers that.

@@ -16,12 +16,12 @@ test=simulator.site.PromotionLossTest#shouldCarryTheChangesThatTheStandbyHasMiss
 test=simulator.site.PromotionLossTest#shouldNotFenceTheOldSiteForAStandbyThatCouldNotServe \
   define_mutation fence-for-a-site-that-cannot-serve Promotion \
   'else if (obstacle.isPresent())' 'else if (false)'
-test=simulator.site.PromotionOverlapTest#shouldLeaveOneActiveSiteAndOneStandbyAfterTwoPromotions \
+test=simulator.site.PromotionOverlapTest#shouldNotFenceTheStandbyOfAPromotionThatHasComeFirst \
   define_mutation fence-a-later-generation SiteMonitor \
   'getState().generation() <= request.generation()' 'true'
-test=simulator.site.PromotionOverlapTest#shouldLeaveOneActiveSiteAndOneStandbyAfterTwoPromotions \
+test=simulator.site.PromotionOverlapTest#shouldNotCommitAfterASwitchBack \
   define_mutation promote-both-sites Promotion \
-  'oldSite.abortPromotion();' ''
+  'conflict = oldSite.abortPromotion();' 'conflict = Optional.empty();'
 test=simulator.site.PromotionLossTest#shouldTradeOnWhenTheOldSiteReturnsWithItsOwnBeginningOfTheDay \
   define_mutation follow-with-another-beginning-of-the-day SiteData \
   'stored[0] != 0 &&' 'false &&'

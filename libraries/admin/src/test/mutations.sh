@@ -6,7 +6,7 @@ test=admin.ConfigPollerTest#shouldLetTheLeaseEndItsDurationAfterTheStartOfTheLas
 test=admin.site.SiteConfigsTest#shouldBecomeTheStandbyOfItsSuccessorDespiteALaterRevision \
   define_mutation keep-trading-beside-a-successor SiteConfigs \
   'other.generation() > site.generation()' 'false'
-test=simulator.site.PromotionScenarioTest#shouldStopAnOldSiteThatStillTradesOnceAMemberShowsItsSuccessorsToken \
+test=simulator.site.PromotionScenarioTest#shouldStopASmallOldSiteByItsSuccessorsToken \
   define_mutation ignore-a-successors-token SiteTokens \
   'successorListener.accept(generation);' ''
 test=simulator.site.PromotionOverlapTest#shouldStayFencedWhenAPausedChangeOfTheConfigurationResumes \

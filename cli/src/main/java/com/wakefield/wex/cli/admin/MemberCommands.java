@@ -20,6 +20,7 @@ import com.wakefield.wex.config.text.EnumNames;
 import com.wakefield.wex.config.text.Names;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -49,10 +50,15 @@ final class MemberCommands {
         @Override
         protected void runCommand(AdminClient client) {
             ClusterConfig config = client.getConfig();
+            // A promotion can keep a session's entries and lose the configuration that added it.
+            List<Integer> journaledSessions = MatcherStatuses.readAvailable(client).getStatuses().values().stream()
+                    .flatMap(status -> status.sessions().stream())
+                    .map(session -> session.session())
+                    .toList();
             Consumer<ClusterDirectory> editor = draft -> {
-                Set<Integer> removedSessions =
-                        draft.loadConfig().removedSessions().keySet();
-                editAccounts(draft, accounts -> addAccounts(accounts, removedSessions));
+                Set<Integer> usedSessions = new HashSet<>(journaledSessions);
+                usedSessions.addAll(draft.loadConfig().removedSessions().keySet());
+                editAccounts(draft, accounts -> addAccounts(accounts, usedSessions));
             };
             if (listOwnAccounts(config.accounts()).isEmpty()
                     && config.removedSessions().containsValue(member)) {
@@ -77,7 +83,7 @@ final class MemberCommands {
             printProgress("the passwords are in " + client.getDirectory().path().resolve(CredentialsFile.NAME));
         }
 
-        private void addAccounts(List<Account> accounts, Set<Integer> removedSessions) {
+        private void addAccounts(List<Account> accounts, Set<Integer> usedSessions) {
             List<Account> ownAccounts = listOwnAccounts(accounts);
             if (ownAccounts.isEmpty()) {
                 Names.requireValid(member);
@@ -87,7 +93,7 @@ final class MemberCommands {
             ownAccounts.forEach(account -> missingProtocols.remove(account.protocol()));
             for (AccessProtocol protocol : missingProtocols) {
                 accounts.add(
-                        Accounts.generateNextAccount(accounts, removedSessions, member, protocol, new SecureRandom()));
+                        Accounts.generateNextAccount(accounts, usedSessions, member, protocol, new SecureRandom()));
             }
         }
 

@@ -30,6 +30,9 @@ import java.util.function.Consumer;
  * @param generation that of the site to promote
  */
 record OldSite(SiteClient client, NodeReplies<SiteState> states, Optional<ConfigFiles> files, long generation) {
+    private static final String SUCCESSOR_CAUSE =
+            "another promotion has come first, and this site has yet to learn of it";
+
     /** Throws if the site has replaced that of {@code ownSite}. Only its own files name all of its nodes. */
     static OldSite queryNodes(SiteClient caller, SiteFile ownSite, Path path, Consumer<String> progress) {
         SiteClient client = caller.withNodes(ownSite.otherNodes());
@@ -119,16 +122,28 @@ record OldSite(SiteClient client, NodeReplies<SiteState> states, Optional<Config
                         .isEmpty();
     }
 
-    /** Makes a concurrent promotion of this site fail. Throws if one may have been chosen, or that is unknown. */
-    void abortPromotion() {
-        ConfigFiles latestFiles = client.withNodes(listAnsweringReplicas())
-                .startBallot(0)
-                .findLatestFiles()
-                .orElseThrow()
-                .files();
-        if (SiteFile.find(latestFiles).orElseThrow().generation() > generation) {
-            throw new OperationException("a promotion of the other site is in its last step, so finish that one");
+    /** Makes a concurrent promotion of this site fail, or returns why it cannot. Throws if one has finished. */
+    Optional<String> abortPromotion() {
+        ConfigOperations.AcceptedFiles latest;
+        try {
+            latest = client.withNodes(listAnsweringReplicas())
+                    .startBallot(0)
+                    .findLatestFiles()
+                    .orElseThrow();
+        } catch (OperationException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
         }
+        if (!isOfLaterGeneration(latest.files())) {
+            return Optional.empty();
+        }
+        if (latest.stored()) {
+            throw new OperationException(SUCCESSOR_CAUSE);
+        }
+        return Optional.of("a promotion of the other site is in its last step, so finish that one");
+    }
+
+    private boolean isOfLaterGeneration(ConfigFiles otherFiles) {
+        return SiteFile.find(otherFiles).orElseThrow().generation() > generation;
     }
 
     private Optional<SiteFile> findSiteFile() {
@@ -136,8 +151,9 @@ record OldSite(SiteClient client, NodeReplies<SiteState> states, Optional<Config
     }
 
     private void requireNoSuccessor() {
-        if (states.replies().values().stream().anyMatch(state -> state.generation() > generation)) {
-            throw new OperationException("another promotion has come first, and this site has yet to learn of it");
+        if (states.replies().values().stream().anyMatch(state -> state.generation() > generation)
+                || files.filter(this::isOfLaterGeneration).isPresent()) {
+            throw new OperationException(SUCCESSOR_CAUSE);
         }
     }
 

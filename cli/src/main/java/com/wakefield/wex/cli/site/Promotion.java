@@ -136,7 +136,9 @@ public record Promotion(OperatorClient client, Request request, PrintWriter outp
         if (!ballot.findLatestFiles().orElseThrow().stored()) {
             throw new OperationException("a change of this site's configuration has not finished");
         }
-        otherSite.abortPromotion();
+        otherSite.abortPromotion().ifPresent(cause -> {
+            throw new OperationException(cause);
+        });
         site.activateNodes(ballot, version.files());
         progress.accept("the other site becomes the standby again");
         return true;
@@ -187,7 +189,9 @@ public record Promotion(OperatorClient client, Request request, PrintWriter outp
         newSite.publishFiles(files);
         // Of two promotions in opposite directions, at least one reserves the other's site after the other has.
         ConfigBallot ballot = newSite.reserveActivation(files);
-        boolean isExclusive = tryAbortOtherPromotion(oldSite);
+        Optional<String> conflict = oldSite.abortPromotion();
+        conflict.ifPresent(this::allowLoss);
+        boolean isExclusive = conflict.isEmpty();
         int dayCounter = files.toOrdinal().dayCounter();
         Replicas own = new Replicas(
                 SiteClient.requireAll(
@@ -232,18 +236,6 @@ public record Promotion(OperatorClient client, Request request, PrintWriter outp
         Optional<String> silentReplicas = oldSite.describeSilentReplicas();
         if (!isKnown || (!isAbandonedSwitch && silentReplicas.isPresent())) {
             allowLoss(failure + " (" + silentReplicas.orElse("its configuration is unavailable or outdated") + ")");
-        }
-    }
-
-    private boolean tryAbortOtherPromotion(OldSite oldSite) {
-        try {
-            oldSite.abortPromotion();
-            return true;
-        } catch (OperationException e) {
-            if (!request.isOldSiteFenced()) {
-                throw e;
-            }
-            return false;
         }
     }
 

@@ -1,6 +1,7 @@
 package com.wakefield.wex.simulator.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.config.SiteFile.Role;
@@ -13,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** One command is paused before each of its steps in turn, while another runs. */
 class PromotionOverlapTest extends PromotionTestBase {
     private static final int STORE_STEP = 4;
+    private static final int FENCE_STEP = 8;
 
     private boolean hasOverlapped;
 
@@ -94,6 +96,60 @@ class PromotionOverlapTest extends PromotionTestBase {
                 scenario.waitForSite(scenario.getOtherSite(), Role.STANDBY);
                 assertNoLoss();
             } while (hasOverlapped);
+        });
+    }
+
+    @Test
+    void shouldNotFenceTheStandbyOfAPromotionThatHasComeFirst() {
+        runOnSmallSites(83, () -> {
+            SimulatedSite oldSite = scenario.getActiveSite();
+            SimulatedSite newSite = scenario.getOtherSite();
+
+            boolean hasSucceeded = tryPromotion(newSite, step -> {
+                if (step == FENCE_STEP) {
+                    runPromotion(false);
+                    scenario.waitForSite(oldSite, Role.STANDBY);
+                }
+            });
+
+            assertThat(hasSucceeded).isFalse();
+            assertThat(oldSite.getVersion().getSiteRole()).isEqualTo(Role.STANDBY);
+            scenario.resumeAtOtherSite();
+        });
+    }
+
+    @Test
+    void shouldNotCommitAfterASwitchBack() {
+        runOnSmallSites(84, () -> {
+            boolean hasSucceeded = tryPromotion(scenario.getOtherSite(), step -> {
+                if (!hasOverlapped && output.toString().contains("open orders")) {
+                    hasOverlapped = true;
+                    scenario.getActiveSite().setBlocked(scenario.getOtherSite(), true);
+                    runPromotion(scenario.getActiveSite(), false, false, other -> {});
+                }
+            });
+
+            assertThat(hasSucceeded).isFalse();
+            scenario.resumeMarket();
+        });
+    }
+
+    @Test
+    void shouldNotForceAPromotionPastASwitchBackThatItSees() {
+        runOnSmallSites(85, () -> {
+            SimulatedSite oldSite = scenario.getActiveSite();
+            oldSite.setBlocked(scenario.getOtherSite(), true);
+
+            assertThatThrownBy(() -> runPromotion(true, false, step -> {
+                        if (!hasOverlapped && oldSite.getVersion().getSiteRole() == Role.FENCED) {
+                            hasOverlapped = true;
+                            runPromotion(oldSite, false, false, other -> {});
+                        }
+                    }))
+                    .hasMessageContaining("another promotion has come first");
+
+            scenario.resumeMarket();
+            assertNoLoss();
         });
     }
 

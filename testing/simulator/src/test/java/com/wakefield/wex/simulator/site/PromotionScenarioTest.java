@@ -98,33 +98,41 @@ class PromotionScenarioTest extends PromotionTestBase {
     @ParameterizedTest
     @ValueSource(longs = {20, 21, 22, 23})
     void shouldStopAnOldSiteThatStillTradesOnceAMemberShowsItsSuccessorsToken(long seed) {
-        runScript(seed, () -> {
-            SimulatedSite oldSite = scenario.getActiveSite();
-            SimulatedSite newSite = scenario.getOtherSite();
-            String movingHost = scenario.getMembers().get(0).getName();
-            oldSite.setBlocked(newSite, true);
-            oldSite.setBlocked(SimulatedOperator.HOST, true);
-            assertThatThrownBy(() -> runPromotion(false)).hasMessageContaining("the old site may still trade");
+        runScript(seed, this::fenceOldSiteByToken);
+    }
 
-            runPromotion(true);
-            scenario.resumeAtOtherSite();
-            oldSite.setBlocked(movingHost, true);
-            scenario.waitUntil(
-                    () -> scenario.getReceipts().stream().anyMatch(receipt -> receipt.type() == ReportType.NOTICE),
-                    () -> "a member at the new site");
-            scenario.waitForAcceptances();
-            assertThat(oldSite.getNodes()).allMatch(node -> node.runsAs(Role.ACTIVE));
-            oldSite.setBlocked(movingHost, false);
-            newSite.setBlocked(movingHost, true);
+    /** Fails quickly, for check-mutations. */
+    @Test
+    void shouldStopASmallOldSiteByItsSuccessorsToken() {
+        runOnSmallSites(24, this::fenceOldSiteByToken);
+    }
 
-            scenario.waitForSite(oldSite, Role.FENCED);
-            newSite.setBlocked(movingHost, false);
-            oldSite.losePower();
-            scenario.waitForSite(oldSite, Role.FENCED);
-            oldSite.setBlocked(newSite, false);
-            oldSite.setBlocked(SimulatedOperator.HOST, false);
-            switchBack();
-        });
+    private void fenceOldSiteByToken() {
+        SimulatedSite oldSite = scenario.getActiveSite();
+        SimulatedSite newSite = scenario.getOtherSite();
+        String movingHost = scenario.getMembers().get(0).getName();
+        oldSite.setBlocked(newSite, true);
+        oldSite.setBlocked(SimulatedOperator.HOST, true);
+        assertThatThrownBy(() -> runPromotion(false)).hasMessageContaining("the old site may still trade");
+
+        runPromotion(true);
+        scenario.resumeAtOtherSite();
+        oldSite.setBlocked(movingHost, true);
+        scenario.waitUntil(
+                () -> scenario.getReceipts().stream().anyMatch(receipt -> receipt.type() == ReportType.NOTICE),
+                () -> "a member at the new site");
+        scenario.waitForAcceptances();
+        assertThat(oldSite.getNodes()).allMatch(node -> node.runsAs(Role.ACTIVE));
+        oldSite.setBlocked(movingHost, false);
+        newSite.setBlocked(movingHost, true);
+
+        scenario.waitForSite(oldSite, Role.FENCED);
+        newSite.setBlocked(movingHost, false);
+        oldSite.losePower();
+        scenario.waitForSite(oldSite, Role.FENCED);
+        oldSite.setBlocked(newSite, false);
+        oldSite.setBlocked(SimulatedOperator.HOST, false);
+        switchBack();
     }
 
     @ParameterizedTest

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.wakefield.wex.admin.AdminConnection;
 import com.wakefield.wex.admin.ConfigOperations;
+import com.wakefield.wex.admin.Empty;
 import com.wakefield.wex.admin.Operation;
 import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.cli.admin.client.ConfigBallot;
@@ -47,6 +48,8 @@ final class SimulatedOperator implements OperatorClient, NodeCaller, Clock, Auto
     private final SimulatedProcess process;
     private final IntConsumer stepListener;
     private String lastOperationName = "";
+    private Record lastRequest = new Empty();
+    private List<NodeConfig> lastNodes = List.of();
     private int stepCount;
     private long preparedGeneration;
 
@@ -91,7 +94,12 @@ final class SimulatedOperator implements OperatorClient, NodeCaller, Clock, Auto
     @Override
     public <Q extends Record, R extends Record> NodeReplies<R> callNodes(
             List<NodeConfig> nodes, Operation<Q, R> operation, Q request, Duration timeout) {
-        if (!operation.name().equals(lastOperationName)) {
+        boolean isRepeatedPoll = operation.name().equals(lastOperationName)
+                && request.equals(lastRequest)
+                && lastNodes.containsAll(nodes);
+        if (!isRepeatedPoll) {
+            lastRequest = request;
+            lastNodes = nodes;
             lastOperationName = operation.name();
             RunLog.trace(HOST, "step " + ++stepCount + ": " + operation.name());
             stepListener.accept(stepCount);

@@ -5,9 +5,11 @@ import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.SiteFile;
+import com.wakefield.wex.config.accounts.Account;
 import com.wakefield.wex.config.accounts.CredentialsFile;
 import com.wakefield.wex.config.cluster.ClusterDay;
 import com.wakefield.wex.config.cluster.NodeKind;
@@ -236,6 +238,30 @@ class StandbyIT extends DisasterTestBase {
         waitForSite("D", "standby");
         startWex("admin open --dir D").expectFailure("D is a standby site");
         startWex("order enter --dir D --session 1 buy 100 NEWCO 5.00").expectFailure("D is a standby site");
+    }
+
+    @Test
+    void shouldNotGiveANewMemberASessionWhoseConfigurationWasLost() {
+        createCluster("--partitions 1 --gateways 1 --sessions 2 --symbols symbols.csv");
+        ConfigStore store = new ConfigStore(workingDirectory.resolve("D"));
+        ConfigFiles earlierFiles = store.loadPublishedVersion().files();
+        runWex("admin add-member --dir D lost --accounts native");
+        List<Integer> lostSessions = listSessions("lost");
+        runWex("cluster stop --dir D");
+        store.storeFiles(new ConfigFiles(store.loadPublishedVersion().getRevision() + 1, earlierFiles.textsByName()));
+        // Both commands then report that the matchers have a session which the files lack.
+        startWex("cluster start --dir D").waitForExit();
+
+        startWex("admin add-member --dir D newcomer --accounts native").waitForExit();
+
+        assertThat(listSessions("newcomer")).isNotEmpty().doesNotContainAnyElementsOf(lostSessions);
+    }
+
+    private List<Integer> listSessions(String member) {
+        return loadConfig("D").accounts().stream()
+                .filter(account -> account.member().equals(member))
+                .map(Account::session)
+                .toList();
     }
 
     /** Starts a load of all native sessions but the first, and of subscribers, that outlasts the test. */
