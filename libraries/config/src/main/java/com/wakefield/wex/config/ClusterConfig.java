@@ -214,10 +214,15 @@ public record ClusterConfig(
 
     /** Returns the shard of a FIX account. A member's accounts share one, so its drop copies know its ClOrdIDs. */
     public int getFixShard(Account account) {
+        return getMemberFixShard(account.member());
+    }
+
+    /** Returns the shard of the FIX accounts that {@code member} has or had. */
+    public int getMemberFixShard(String member) {
         if (getFixShardCount() == 0) {
             throw new IllegalArgumentException("the cluster has no node of kind fix-gateway");
         }
-        return Math.floorMod(account.member().hashCode(), getFixShardCount());
+        return Math.floorMod(member.hashCode(), getFixShardCount());
     }
 
     /** Returns the endpoints at which a FIX account can log on. */

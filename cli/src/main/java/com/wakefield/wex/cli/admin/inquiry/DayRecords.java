@@ -15,6 +15,12 @@ interface DayRecords extends AutoCloseable {
 
     OrderEvents searchFixShard(int shard, OrderQuery query);
 
+    /** Returns whether {@link #searchFixShard} knows every report that the partitions have for {@code session}. */
+    boolean hasAllFixReports(int shard, int session);
+
+    /** Returns whether {@link #searchFixShard} is known to cover what only {@code shard} records, as its refusals. */
+    boolean hasWholeFixJournal(int shard);
+
     /** Passes on at least the fills and breaks of {@code partition}, in their order. */
     void readTrades(int partition, ReportListener listener);
 

@@ -49,7 +49,7 @@ public final class ExportTradesCommand extends InquiryCommand {
         List<String> members = member == null ? sessions.listMembers() : List.of(member);
         for (String name : members) {
             for (int session : sessions.listSessions(name)) {
-                sessions.findFixShard(session)
+                sessions.findRecordedFixShard(session, records)
                         .ifPresent(shard -> clOrdIdsBySession.put(session, new FillClOrdIds(records, shard, session)));
             }
         }
@@ -67,12 +67,16 @@ public final class ExportTradesCommand extends InquiryCommand {
                     members.subList(index, Math.min(members.size(), index + MEMBERS_PER_BATCH)),
                     directory);
         }
+        List<String> omissions = new ArrayList<>();
         clOrdIdsBySession.forEach((session, clOrdIds) -> {
             if (clOrdIds.getMissingCount() > 0) {
-                printProgress("warning: the FIX shard lacks the ClOrdIDs of " + clOrdIds.getMissingCount()
-                        + " fills of session " + session);
+                omissions.add(clOrdIds.getMissingCount() + " fills of session " + session);
             }
         });
+        if (!omissions.isEmpty()) {
+            throw new IllegalStateException("the files have every trade, but the FIX shard lacks the ClOrdIDs of "
+                    + String.join(", ", omissions));
+        }
     }
 
     private void writeFiles(DayRecords records, TradingSessions sessions, List<String> members, Path directory) {

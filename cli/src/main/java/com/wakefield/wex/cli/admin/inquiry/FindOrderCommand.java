@@ -17,7 +17,6 @@ import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -78,23 +77,20 @@ public final class FindOrderCommand extends InquiryCommand {
         validateOptions(fromNs, toNs);
         TradingSessions sessions = new TradingSessions(config);
         OrderHistory history = new OrderHistory(records, sessions);
-        List<OrderEvent> events = ParallelTasks.mapInParallel(
-                        sessions.listSessions(member),
-                        session -> history.findEvents(new OrderQuery(
-                                config.tradingDay(),
-                                session,
-                                requireNonNullElse(orderId, 0L),
-                                requireNonNullElse(clOrdId, ""),
-                                fromNs,
-                                toNs,
-                                false,
-                                0)))
-                .stream()
-                .flatMap(List::stream)
-                .sorted(Comparator.comparingLong(OrderEvent::timeNs))
-                .toList();
+        List<OrderEvent> events = EventMerger.mergeSources(ParallelTasks.mapInParallel(
+                sessions.listSessions(member),
+                session -> history.findEvents(new OrderQuery(
+                        config.tradingDay(),
+                        session,
+                        requireNonNullElse(orderId, 0L),
+                        requireNonNullElse(clOrdId, ""),
+                        fromNs,
+                        toNs,
+                        false,
+                        0))));
         printEvents(events);
-        if (events.isEmpty()) {
+        boolean isIncomplete = history.isIncomplete(events);
+        if (events.isEmpty() && !isIncomplete) {
             printProgress(member + " has no such event on trading day " + config.tradingDay());
         }
         history.listWarnings(
@@ -102,6 +98,9 @@ public final class FindOrderCommand extends InquiryCommand {
                                 ? fromNs
                                 : events.get(0).timeNs())
                 .forEach(warning -> printProgress("warning: " + warning));
+        if (isIncomplete) {
+            throw new IllegalStateException("the answer is incomplete; the warnings name what was not searched");
+        }
     }
 
     /** Returns nanoseconds since 1970. */

@@ -48,6 +48,16 @@ final class LiveRecords implements DayRecords {
     }
 
     @Override
+    public boolean hasAllFixReports(int shard, int session) {
+        return true;
+    }
+
+    @Override
+    public boolean hasWholeFixJournal(int shard) {
+        return true;
+    }
+
+    @Override
     public void readTrades(int partition, ReportListener listener) {
         List<NodeConfig> replicas = config.getReplicas(partition);
         MarketOperations.PartitionStatus status = callPrimary(replicas, MarketOperations.READ_STATUS, new Empty())

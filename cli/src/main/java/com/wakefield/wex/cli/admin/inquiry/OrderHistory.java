@@ -5,6 +5,7 @@ import com.wakefield.wex.admin.inquiry.OrderEvent;
 import com.wakefield.wex.admin.inquiry.OrderEvents;
 import com.wakefield.wex.admin.inquiry.OrderQuery;
 import com.wakefield.wex.cli.output.Timestamps;
+import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.cluster.NodeConfig;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Collects a session's events from the partitions, its FIX shard and the gateways. */
@@ -26,7 +28,17 @@ final class OrderHistory {
     private final TradingSessions sessions;
     private final Map<String, Long> knownSinceByGateway = new ConcurrentSkipListMap<>();
     private final AtomicLong searchedUntilNs = new AtomicLong(Long.MAX_VALUE);
-    private final Set<String> gatewayFailures = new ConcurrentSkipListSet<>();
+    private final Set<String> sourceFailures = new ConcurrentSkipListSet<>();
+
+    /** Sources that a past day lacks on this host, and without which only refusals are missing. */
+    private final Set<String> missingRefusalSources = new ConcurrentSkipListSet<>();
+
+    /** What a partition's report and the FIX message about it have in common. */
+    private record EventKey(long firstOrderId, String report, long matchId) {
+        EventKey(OrderEvent event) {
+            this(event.firstOrderId(), event.report(), event.matchId());
+        }
+    }
 
     OrderHistory(DayRecords records, TradingSessions sessions) {
         this.records = records;
@@ -35,10 +47,15 @@ final class OrderHistory {
 
     /** Returns the events that match {@code query}, and all others of the orders that its IDs name. */
     List<OrderEvent> findEvents(OrderQuery query) {
-        if (!query.clOrdId().isEmpty() && sessions.findFixShard(query.session()).isEmpty()) {
+        sessions.findPossibleFixShard(query.session())
+                .filter(shard -> !records.hasWholeFixJournal(shard))
+                .ifPresent(shard -> missingRefusalSources.add("this host has only one journal of "
+                        + ClusterConfig.formatFixShardName(shard) + ", which may lack the shard's last refusals"));
+        Optional<Integer> shard = sessions.findRecordedFixShard(query.session(), records);
+        if (!query.clOrdId().isEmpty() && shard.isEmpty()) {
             return List.of();
         }
-        List<OrderEvent> events = searchSources(query);
+        List<OrderEvent> events = searchSources(shard, query);
         // The ID may be that of a replace or a cancel.
         long firstOrderId = events.stream()
                 .mapToLong(OrderEvent::firstOrderId)
@@ -48,10 +65,18 @@ final class OrderHistory {
         if (!query.hasId() || firstOrderId == query.orderId()) {
             return events;
         }
-        List<OrderEvent> orderEvents = new ArrayList<>(searchSources(query.withOrderId(firstOrderId)));
+        List<OrderEvent> orderEvents = searchSources(shard, query.withOrderId(firstOrderId));
         Set<OrderEvent> foundEvents = Set.copyOf(orderEvents);
-        events.stream().filter(event -> !foundEvents.contains(event)).forEach(orderEvents::add);
-        return orderEvents;
+        return EventMerger.mergeSources(List.of(
+                orderEvents,
+                events.stream().filter(event -> !foundEvents.contains(event)).toList()));
+    }
+
+    /** Returns whether a source was not searched to its end, or a missing refusal could be the whole answer. */
+    boolean isIncomplete(List<OrderEvent> events) {
+        return !sourceFailures.isEmpty()
+                || searchedUntilNs.get() != Long.MAX_VALUE
+                || (events.isEmpty() && !missingRefusalSources.isEmpty());
     }
 
     /** Returns what may be missing from an answer that should cover the time from {@code startNs}. */
@@ -61,7 +86,8 @@ final class OrderHistory {
             warnings.add("the order's events are complete, but refusals and breaks after "
                     + Timestamps.format(searchedUntilNs.get()) + " need a search with --to");
         }
-        gatewayFailures.forEach(failure -> warnings.add("the refusals of a gateway are missing: " + failure));
+        warnings.addAll(sourceFailures);
+        warnings.addAll(missingRefusalSources);
         knownSinceByGateway.forEach((gateway, sinceNs) -> {
             if (sinceNs > startNs) {
                 warnings.add(gateway + " has the member's refusals only since " + Timestamps.format(sinceNs));
@@ -70,15 +96,22 @@ final class OrderHistory {
         return warnings;
     }
 
-    private List<OrderEvent> searchSources(OrderQuery query) {
-        Optional<Integer> shard = sessions.findFixShard(query.session());
+    private List<OrderEvent> searchSources(Optional<Integer> shard, OrderQuery query) {
         if (shard.isPresent()) {
-            return searchFixSession(shard.get(), query);
+            List<OrderEvent> events = searchFixSession(shard.get(), query);
+            if (!records.hasAllFixReports(shard.get(), query.session())) {
+                sourceFailures.add("this host's journal of " + ClusterConfig.formatFixShardName(shard.get())
+                        + " lacks reports of session " + query.session() + "; try the host of another of its nodes");
+            }
+            return sessions.isRemoved(query.session()) ? addUndeliveredEvents(events, query) : events;
+        }
+        if (records.listGateways().isEmpty()) {
+            missingRefusalSources.add("gateways keep no refusals of an earlier day, such as rate_limit and busy");
         }
         List<Supplier<List<OrderEvent>>> searches = new ArrayList<>();
         searches.add(() -> searchPartitions(query));
         records.listGateways().forEach(gateway -> searches.add(() -> searchGateway(gateway, query)));
-        return concatenateResults(searches, Supplier::get);
+        return mergeResults(searches, Supplier::get);
     }
 
     /** The shard has all refusals too. A News message that precedes an order cannot void its reports. */
@@ -88,8 +121,21 @@ final class OrderHistory {
                 .toList();
     }
 
+    /** A shard gets no reports of a removed session, such as a later break. */
+    private List<OrderEvent> addUndeliveredEvents(List<OrderEvent> shardEvents, OrderQuery query) {
+        if (query.orderId() == 0 && query.hasId()) {
+            return shardEvents;
+        }
+        Set<EventKey> deliveredKeys = shardEvents.stream().map(EventKey::new).collect(Collectors.toSet());
+        return EventMerger.mergeSources(List.of(
+                shardEvents,
+                searchPartitions(query).stream()
+                        .filter(event -> event.request().isEmpty() && !deliveredKeys.contains(new EventKey(event)))
+                        .toList()));
+    }
+
     private List<OrderEvent> searchPartitions(OrderQuery query) {
-        return concatenateResults(
+        return mergeResults(
                 IntStream.range(0, records.getConfig().getPartitionCount())
                         .boxed()
                         .toList(),
@@ -110,15 +156,13 @@ final class OrderHistory {
                 return result;
             });
         } catch (OperationException e) {
-            gatewayFailures.add(String.valueOf(e.getMessage()));
+            sourceFailures.add("the refusals of a gateway are missing: " + e.getMessage());
             return List.of();
         }
     }
 
-    private static <T> List<OrderEvent> concatenateResults(List<T> inputs, Function<T, List<OrderEvent>> search) {
-        return ParallelTasks.mapInParallel(inputs, search).stream()
-                .flatMap(List::stream)
-                .toList();
+    private static <T> List<OrderEvent> mergeResults(List<T> inputs, Function<T, List<OrderEvent>> search) {
+        return EventMerger.mergeSources(ParallelTasks.mapInParallel(inputs, search));
     }
 
     private static List<OrderEvent> readPages(OrderQuery query, Function<OrderQuery, OrderEvents> source) {

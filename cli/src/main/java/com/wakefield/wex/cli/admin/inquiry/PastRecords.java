@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
 import org.agrona.collections.MutableLong;
 
@@ -53,6 +54,24 @@ final class PastRecords implements DayRecords {
     @Override
     public OrderEvents searchFixShard(int shard, OrderQuery query) {
         return shards.computeIfAbsent(shard, this::findShard).readAnyCopy(stored -> stored.searchOrders(query));
+    }
+
+    @Override
+    public boolean hasAllFixReports(int shard, int session) {
+        return IntStream.range(0, config.getPartitionCount()).allMatch(partition -> {
+            long expectedSequence = partitions
+                    .computeIfAbsent(partition, this::findPartition)
+                    .readAnyCopy(stored -> stored.getLastReportSequence(session));
+            return shards.computeIfAbsent(shard, this::findShard)
+                    .readAnyCopy(stored -> stored.getLastReportSequence(session, partition) >= expectedSequence);
+        });
+    }
+
+    /** The longest journal of a majority has every saved entry. */
+    @Override
+    public boolean hasWholeFixJournal(int shard) {
+        return shards.computeIfAbsent(shard, this::findShard).getCopyCount()
+                > config.getFixGateways(shard).size() / 2;
     }
 
     @Override

@@ -23,6 +23,10 @@ final class StoredCopies<S extends AutoCloseable> implements AutoCloseable {
         this.loader = loader;
     }
 
+    int getCopyCount() {
+        return directories.size();
+    }
+
     /** Returns the result of {@code reader} for the first copy at which it does not fail. */
     synchronized <R> R readAnyCopy(Function<S, R> reader) {
         StringBuilder causes = new StringBuilder();

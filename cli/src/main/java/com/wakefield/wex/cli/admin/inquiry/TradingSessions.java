@@ -1,5 +1,6 @@
 package com.wakefield.wex.cli.admin.inquiry;
 
+import com.wakefield.wex.admin.inquiry.OrderQuery;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.accounts.AccessProtocol;
 import com.wakefield.wex.config.accounts.Account;
@@ -47,6 +48,26 @@ final class TradingSessions {
 
     String getMember(int session) {
         return membersBySession.getOrDefault(session, "");
+    }
+
+    boolean isRemoved(int session) {
+        return config.removedSessions().containsKey(session);
+    }
+
+    /** Like {@link #findFixShard}, but asks {@code records} whether a removed session was a FIX session. */
+    Optional<Integer> findRecordedFixShard(int session, DayRecords records) {
+        OrderQuery queryAfterLastMessage =
+                new OrderQuery(config.tradingDay(), session, 0, "", 0, Long.MAX_VALUE, false, Integer.MAX_VALUE);
+        return findPossibleFixShard(session)
+                .filter(shard -> !isRemoved(session)
+                        || records.searchFixShard(shard, queryAfterLastMessage).nextCursor() > 0);
+    }
+
+    /** Returns the shard of a FIX session, or that which a removed session had if it was one. */
+    Optional<Integer> findPossibleFixShard(int session) {
+        return isRemoved(session) && config.getFixShardCount() > 0
+                ? Optional.of(config.getMemberFixShard(getMember(session)))
+                : findFixShard(session);
     }
 
     /** Returns nothing for a native session, or a removed one. */

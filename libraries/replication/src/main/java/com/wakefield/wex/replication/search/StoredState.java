@@ -18,10 +18,20 @@ public final class StoredState {
 
     /** Gives a new {@code state} the newest snapshot and the intact entries after it, and returns its output log. */
     public static DerivedOutput loadState(Disk disk, LogSizes sizes, StateMachine state) {
-        Optional<SnapshotStore.Header> start = SnapshotStore.readNewest(disk, Long.MAX_VALUE, (header, input) -> {
+        return applyJournal(disk, sizes, loadSnapshot(disk, state), state);
+    }
+
+    /** Gives a new {@code state} the newest snapshot, if there is one. */
+    public static Optional<SnapshotStore.Header> loadSnapshot(Disk disk, StateMachine state) {
+        return SnapshotStore.readNewest(disk, Long.MAX_VALUE, (header, input) -> {
             state.readSnapshot(input);
             return header;
         });
+    }
+
+    /** Applies the intact entries after the snapshot {@code start}, or all, and returns the output log. */
+    public static DerivedOutput applyJournal(
+            Disk disk, LogSizes sizes, Optional<SnapshotStore.Header> start, StateMachine state) {
         if (state.requiresJournalReplay()) {
             throw new IllegalStateException("the snapshot in " + disk + " is of an earlier release");
         }

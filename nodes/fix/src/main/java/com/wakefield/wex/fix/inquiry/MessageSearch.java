@@ -78,7 +78,7 @@ public final class MessageSearch {
      */
     public static Function<SegmentFiles, OrderEvents> prepareSearch(FixState state, OrderQuery query) {
         SessionState session = state.findSession(query.session());
-        return session == null
+        return session == null || session.isDropCopy()
                 ? files -> OrderEvents.createPage(List.of(), 0, true)
                 : new MessageSearch(session.getMessageStore(), query)::readPage;
     }

@@ -120,6 +120,10 @@ public final class SessionState {
         return identity.session();
     }
 
+    public boolean isDropCopy() {
+        return getIdentity().isDropCopy();
+    }
+
     public long getNextInboundSeqNum() {
         return nextInboundSeqNum;
     }

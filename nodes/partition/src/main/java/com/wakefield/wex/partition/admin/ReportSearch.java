@@ -76,7 +76,7 @@ public final class ReportSearch {
             }
             if (events.size() >= OrderQuery.PAGE_SIZE || readCount++ == MAX_GROUPS_PER_PAGE) {
                 // Where the index ends early, reading the rest of a large session's day would take many seconds.
-                return isOrderSettled && query.toNs() == Long.MAX_VALUE
+                return (isOrderSettled || isOrderAbsent()) && query.toNs() == Long.MAX_VALUE
                         ? new OrderEvents(events, index, true, 0, lastTimeNs)
                         : OrderEvents.createPage(events, index, false);
             }
@@ -121,13 +121,16 @@ public final class ReportSearch {
                 > orderIdIndex.getRangeIndex(reports.getLastPosition(index));
     }
 
-    /** An order that is not known when a higher ID has taken effect is in another partition, or in none. */
     private boolean hasPassedLastMatch() {
-        return (hasMonotonicTimes && lastTimeNs > query.toNs())
-                || (query.orderId() != 0
-                        && lastNewOrderId > query.orderId()
-                        && !isOrderKnown
-                        && query.toNs() == Long.MAX_VALUE);
+        return hasMonotonicTimes && lastTimeNs > query.toNs();
+    }
+
+    /**
+     * An order that is not known when a higher ID has taken effect is in another partition, or in none. A request that
+     * names it can still be refused here.
+     */
+    private boolean isOrderAbsent() {
+        return query.orderId() != 0 && lastNewOrderId > query.orderId() && !isOrderKnown;
     }
 
     private void readGroup(SegmentFiles files, int index, int maxBlockCount, ReportListener listener) {

@@ -7,7 +7,9 @@ import com.wakefield.wex.partition.PartitionState;
 import com.wakefield.wex.partition.admin.OrderIdIndex;
 import com.wakefield.wex.partition.admin.ReportSearch;
 import com.wakefield.wex.partition.reports.ReportBlock;
+import com.wakefield.wex.partition.trades.TradeLog;
 import com.wakefield.wex.protocol.DeltaCodec;
+import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.control.ReservedCommandIds;
 import com.wakefield.wex.replication.log.DerivedOutput;
@@ -21,12 +23,14 @@ import com.wakefield.wex.transport.disk.Disk;
 /** A partition's state, read from a replica's data directory without the replica. Every method blocks. */
 public final class StoredPartition implements AutoCloseable {
     private final Disk disk;
+    private final LogSizes sizes;
     private final DerivedOutput output;
     private final PartitionState state = new PartitionState(null);
 
     /** Loads the newest snapshot, and applies the intact entries after it. */
     public StoredPartition(Disk disk, LogSizes sizes) {
         this.disk = disk;
+        this.sizes = sizes;
         this.output = StoredState.loadState(disk, sizes, state);
     }
 
@@ -63,8 +67,16 @@ public final class StoredPartition implements AutoCloseable {
         }
     }
 
-    /** Passes on the fills and breaks of all sessions, or throws an IllegalStateException. */
+    public long getLastReportSequence(int session) {
+        return state.getEngine().getLastReportSequence(session);
+    }
+
+    /** Passes on at least the fills and breaks of all sessions, or throws an IllegalStateException. */
     public void readTrades(ReportListener listener) {
+        if (state.getTradeLog().getReportCount() == TradeLog.NOT_RECORDED) {
+            replayJournal(listener);
+            return;
+        }
         try (SegmentFiles files = output.openFiles()) {
             state.getTradeLog().readReports(files, listener);
         }
@@ -74,5 +86,17 @@ public final class StoredPartition implements AutoCloseable {
     public void close() {
         output.close();
         state.close();
+    }
+
+    private void replayJournal(ReportListener listener) {
+        try (MatchingEngine engine = new MatchingEngine(listener);
+                JournalReader reader = new JournalReader(disk, sizes)) {
+            for (LogRecord entry = reader.readEntry(); entry != null; entry = reader.readEntry()) {
+                engine.onEntry(entry, (timestampNs, input) -> {});
+            }
+            if (hasDayEnded() && !engine.hasCommand(ReservedCommandIds.END_OF_DAY)) {
+                throw new IllegalStateException("the journal has no intact entry at position " + reader.getPosition());
+            }
+        }
     }
 }

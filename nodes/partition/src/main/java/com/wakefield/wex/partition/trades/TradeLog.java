@@ -74,7 +74,7 @@ public final class TradeLog {
     /** Passes on every report, or throws an IllegalStateException. This blocks. */
     public void readReports(SegmentFiles outputFiles, ReportListener listener) {
         if (reportCount == NOT_RECORDED) {
-            throw new IllegalStateException("an earlier release began this day, so only its trades.csv has the trades");
+            throw new IllegalStateException("an earlier release began this day, so only its journal has the trades");
         }
         DeltaCodec codec = ReportBlock.createCodec();
         RecordBuffer records = new RecordBuffer(LogRecord.MAX_LENGTH);

@@ -104,6 +104,24 @@ class ReportSearchTest {
     }
 
     @Test
+    void shouldFindALateRefusalOfAnOrderThatThePartitionNeverAccepted() {
+        for (long orderId = 2; orderId <= 20_000; orderId++) {
+            applyRequest(1, Action.ENTER, orderId, 0, Side.BUY);
+        }
+        applyRequest(1, Action.CANCEL, 0, 1, Side.NONE);
+        waitForIndex();
+
+        OrderQuery query = new OrderQuery(2027_01_08, 1, 1, "", 0, Long.MAX_VALUE, false, 0);
+        try (SegmentFiles files = new SegmentFiles(disk, LogKind.OUTPUT, SIZES)) {
+            assertThat(new ReportSearch(state, indexer.getIndex(), query)
+                            .readPage(files)
+                            .events())
+                    .extracting(OrderEvent::report)
+                    .containsExactly("not_open");
+        }
+    }
+
+    @Test
     void shouldNotBuildTheIndexUntilASurgeHasEnded() {
         journalBytesPerMicrosecond = 30;
         simulation.runFor(Duration.ofSeconds(1));

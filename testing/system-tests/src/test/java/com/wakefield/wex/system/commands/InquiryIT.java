@@ -11,6 +11,9 @@ import com.wakefield.wex.config.text.TextFiles;
 import com.wakefield.wex.system.QuickFixMember;
 import com.wakefield.wex.system.SystemTestBase;
 import com.wakefield.wex.system.WexProcess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
@@ -26,7 +29,7 @@ import quickfix.field.Side;
 /** An operator answers questions about a member's native and FIX orders, on their day and on the next. */
 class InquiryIT extends SystemTestBase {
     @Test
-    void shouldListFindAndExportOrdersAndKeepAPinnedSymbol() throws ConfigError {
+    void shouldListFindAndExportOrdersAndKeepAPinnedSymbol() throws ConfigError, IOException {
         createCluster("--partitions 2 --fix-shards 1 --sessions 2 --set reserved_orders=1000");
         ClusterConfig config = loadClusterConfig();
         Account account = config.getAccounts(AccessProtocol.FIX).get(0);
@@ -70,6 +73,44 @@ class InquiryIT extends SystemTestBase {
         assertThat(readEvents("--order-id " + orderId + " --day " + date))
                 .containsExactly("enter accepted null 50", "null canceled market_closed 50");
         expectHistoryAndTrades(config.tradingDay(), clOrdId, " --day " + date);
+        startWex("admin find-order --dir D --member member-1 --order-id 1234567 --day " + date)
+                .expectFailure("gateways keep no refusals of an earlier day");
+
+        for (int index = 0; index < 3; index++) {
+            Path dataDirectory = workingDirectory.resolve("D/data/" + config.tradingDay() + "/fix-gateway-0-" + index);
+            Files.write(dataDirectory.resolve("journal-0000000000000000.log"), new byte[0]);
+        }
+        startWex("admin find-order --dir D --member member-1 --cl-ord-id " + clOrdId + " --day " + date)
+                .expectFailure("lacks reports of session " + account.session());
+    }
+
+    @Test
+    void shouldFindAndExportTheFixOrdersOfARemovedMember() throws ConfigError {
+        createCluster("--fix-shards 1 --sessions 2 --set reserved_orders=1000");
+        ClusterConfig config = loadClusterConfig();
+        Account account = config.getAccounts(AccessProtocol.FIX).get(0);
+        String clOrdId;
+        String matchId;
+        try (QuickFixMember member = new QuickFixMember(workingDirectory, account, config.getFixEndpoints(account))) {
+            clOrdId = member.sendOrderUntilNotBusy("buy", Side.BUY, 300);
+            runWex("order enter --dir D --session 2 sell 100 ACME 10");
+            WexProcess.waitUntil(
+                    "the fill",
+                    () -> !member.listValues(ExecType.TRADE, SecondaryExecID.FIELD)
+                            .isEmpty());
+            matchId = member.listValues(ExecType.TRADE, SecondaryExecID.FIELD).get(0);
+        }
+        runWex("admin close --dir D");
+
+        runWex("admin remove-member --dir D member-1");
+        runWex("admin break-trade --dir D " + matchId);
+
+        assertThat(readRows("find-order --member member-1 --cl-ord-id " + clOrdId, "events", "report"))
+                .containsExactly("accepted", "filled", "canceled", "broken");
+        assertThat(workingDirectory.resolve(
+                        runWex("admin export-trades --dir D --member member-1").strip()))
+                .content()
+                .contains("," + clOrdId + ",");
     }
 
     private void expectHistoryAndTrades(int tradingDay, String clOrdId, String dayOption) {
