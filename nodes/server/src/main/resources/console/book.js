@@ -5,7 +5,7 @@ import { createElement } from "./dom.js";
 import { formatCount } from "./format.js";
 
 /** @import { Cluster } from "./cluster.js" */
-/** @typedef {{time: string, lastPrice: string, quantity: number, tradeCount: number}} TradeRow */
+/** @typedef {{book: BookEvent, previous?: BookEvent}} TradeRow the trades up to `book`, since `previous` if any */
 
 const TRADE_ROW_COUNT = 8;
 const BOOK_DEPTH = 10;
@@ -24,18 +24,25 @@ export class BookPanel {
     if (event.type !== "book" || event.last_price === null) {
       this.#tradeRows = [];
     } else if (previous?.type !== "book" || hasUnknownTrades(previous, event)) {
-      this.#tradeRows = [
-        { time: "earlier", lastPrice: event.last_price, quantity: event.volume, tradeCount: event.trade_count },
-      ];
-    } else if (event.trade_count > previous.trade_count) {
-      const row = {
-        time: formatTime(Number(event.timestamp_ns) / 1e6),
-        lastPrice: event.last_price,
-        quantity: event.volume - previous.volume,
-        tradeCount: event.trade_count - previous.trade_count,
-      };
-      this.#tradeRows = [row, ...this.#tradeRows].slice(0, TRADE_ROW_COUNT);
+      this.#tradeRows = [{ book: event }];
+    } else if (event.trade_count !== previous.trade_count || event.volume !== previous.volume) {
+      this.#tradeRows = [{ book: event, previous }, ...this.#tradeRows].slice(0, TRADE_ROW_COUNT);
     }
+  }
+
+  /**
+   * The feed's totals are net of breaks, so a row whose interval has one becomes the day's totals, and the last row.
+   *
+   * @param {Cluster} cluster whose event of a break can arrive before or after the book
+   * @returns {TradeRow[]}
+   */
+  #getRowsSinceBreak(cluster) {
+    const index = this.#tradeRows.findIndex(
+      ({ book, previous }) =>
+        previous && cluster.dayEvents.hasTradeBreak({ startMs: getTimeMs(previous), endMs: getTimeMs(book) }),
+    );
+    const row = this.#tradeRows[index];
+    return row === undefined ? this.#tradeRows : [...this.#tradeRows.slice(0, index), { book: row.book }];
   }
 
   /**
@@ -56,9 +63,17 @@ export class BookPanel {
       ...createRestrictionNotes(event),
       ...createAuctionNote(event),
       createLadder(event),
-      createTradeTable(this.#tradeRows),
+      createTradeTable(this.#getRowsSinceBreak(cluster)),
     ];
   }
+}
+
+/**
+ * @param {BookEvent} book
+ * @returns {number} the time of the book's last event, rounded down like that of a day's event
+ */
+function getTimeMs(book) {
+  return Number(BigInt(book.timestamp_ns) / 1_000_000n);
 }
 
 /**
@@ -77,6 +92,9 @@ function hasUnknownTrades(previous, book) {
  * @returns {string}
  */
 function explainMissingBook(cluster, symbol) {
+  if (cluster.hasRole("standby") || cluster.hasRole("fenced")) {
+    return "No book: only the active site publishes market data";
+  }
   const partition = cluster.topology?.symbols.findIndex((symbols) => symbols.includes(symbol)) ?? -1;
   const publishers = cluster.getNodes("publisher").filter((node) => node.config.group === partition);
   return partition >= 0 && cluster.isComplete() && !publishers.some((node) => node.isReady())
@@ -192,8 +210,13 @@ function createTradeTable(rows) {
     "table",
     { id: "trades" },
     createRow("th", ["Time", "Last price", "Shares", "Trades"]),
-    ...rows.map((row) =>
-      createRow("td", [row.time, row.lastPrice, formatCount(row.quantity), formatCount(row.tradeCount)]),
+    ...rows.map(({ book, previous }) =>
+      createRow("td", [
+        previous === undefined ? "earlier" : formatTime(getTimeMs(book)),
+        book.last_price ?? "",
+        formatCount(book.volume - (previous?.volume ?? 0)),
+        formatCount(book.trade_count - (previous?.trade_count ?? 0)),
+      ]),
     ),
   );
 }

@@ -9,6 +9,8 @@ import { ReplicaSet } from "./replica-set.js";
 export const SHORT_WINDOW_MS = 2000;
 /** Every node's samples cover the time up to this long ago. */
 const SAMPLE_INTERVAL_MS = 1000;
+/** A gateway reports only this many of its highest rates. Equals ActivityMeter.TOP_COUNT. */
+const MAX_RANKING_LENGTH = 100;
 
 /** The state of all nodes as one event stream has reported it. */
 export class Cluster {
@@ -88,6 +90,25 @@ export class Cluster {
     return totals;
   }
 
+  /**
+   * @param {string} gauge of which each node reports only its highest values
+   * @param {string} label
+   * @returns {boolean} whether a node may have omitted `label`, which makes its total a lower bound
+   */
+  isSumIncomplete(gauge, label) {
+    return [...this.nodesByName.values()].some(
+      (node) => node.getValue(gauge, label) === undefined && node.getSeries(gauge).length >= MAX_RANKING_LENGTH,
+    );
+  }
+
+  /**
+   * @param {SampleEvent["role"]} role
+   * @returns {boolean} whether any node has `role`
+   */
+  hasRole(role) {
+    return [...this.nodesByName.values()].some((node) => node.sample?.role === role);
+  }
+
   /** @returns {ClusterNode[]} one ready publisher for each partition that has one */
   getCurrentPublishers() {
     return this.getGroups("publisher").flatMap((nodes) => nodes.find((node) => node.isReady()) ?? []);
@@ -111,6 +132,11 @@ export class Cluster {
   /** @returns {string[]} sorted */
   getHaltedSymbols() {
     return this.partitions.flatMap((partition) => partition.getStateLabels("symbol_halted")).sort();
+  }
+
+  /** @returns {string[]} sorted, including those in a volatility pause */
+  getSymbolsAwaitingAuction() {
+    return this.partitions.flatMap((partition) => partition.getStateLabels("symbol_awaiting_auction")).sort();
   }
 }
 

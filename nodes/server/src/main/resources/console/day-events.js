@@ -17,6 +17,8 @@ export class DayEvents {
   #lifecycleEventsByNode = new Map();
   /** @type {Map<string, number>} by node */
   #additionTimesMs = new Map();
+  /** @type {number[]} */
+  #breakTimesMs = [];
   #firstTimeMs = Number.POSITIVE_INFINITY;
 
   /** @param {DayEvent} event */
@@ -29,6 +31,9 @@ export class DayEvents {
     this.#firstTimeMs = Math.min(this.#firstTimeMs, event.time_ms);
     if (event.kind === "addition") {
       this.#additionTimesMs.set(event.node, event.time_ms);
+    }
+    if (event.kind === "command" && event.text.startsWith("break-trade")) {
+      this.#breakTimesMs.push(event.time_ms);
     }
     const previous = this.#lifecycleEventsByNode.get(event.node);
     if (LIFECYCLE_KINDS.has(event.kind) && (previous === undefined || compareEvents(previous, event) < 0)) {
@@ -66,6 +71,14 @@ export class DayEvents {
   /** @returns {boolean} */
   isStartOfDay() {
     return this.#events.length > 0 && getNowMs() - this.#firstTimeMs < START_TIMEOUT_MS;
+  }
+
+  /**
+   * @param {import("./sample-window.js").TimeRange} range of journal timestamps, with both ends included
+   * @returns {boolean} whether a trade of any symbol was broken in `range`
+   */
+  hasTradeBreak({ startMs, endMs }) {
+    return this.#breakTimesMs.some((timeMs) => startMs <= timeMs && timeMs <= endMs);
   }
 
   /** @returns {DayEvent[]} */

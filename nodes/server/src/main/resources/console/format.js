@@ -12,6 +12,15 @@ export function formatCount(count) {
 }
 
 /**
+ * @param {number | undefined} sum
+ * @param {boolean} isLowerBound
+ * @returns {string}
+ */
+export function formatSum(sum, isLowerBound) {
+  return isLowerBound && sum !== undefined ? `≥${formatCount(sum)}` : formatCount(sum);
+}
+
+/**
  * @param {number} count
  * @returns {string} such as "1.5M"
  */

@@ -1,6 +1,7 @@
 // The header's badges. They are green only while members can trade everything.
 
 import { formatTime, getNowMs } from "./clock.js";
+import { sumValues } from "./cluster.js";
 import { createElement } from "./dom.js";
 import { formatDuration, formatQuantity } from "./format.js";
 
@@ -31,12 +32,16 @@ export function createStatus(cluster) {
  * @returns {Badge[]}
  */
 function describeSite(cluster) {
-  const nodes = [...cluster.nodesByName.values()];
-  if (nodes.some((node) => node.sample?.role === "fenced")) {
+  if (cluster.hasRole("fenced")) {
     return [["red", "Fenced site: a promotion is unfinished"]];
   }
-  if (!nodes.some((node) => node.sample?.role === "standby")) {
-    return [describeMarket(cluster), ...describeHalts(cluster), ...describeFixShards(cluster)];
+  if (!cluster.hasRole("standby")) {
+    return [
+      describeMarket(cluster),
+      ...describeHalts(cluster),
+      ...describeFixShards(cluster),
+      ...describeStandby(cluster),
+    ];
   }
   // A promotion resumes each set from its most advanced replica.
   const lagSeconds = Math.max(
@@ -85,8 +90,24 @@ function getMarketStatus(partition) {
  * @returns {Badge[]}
  */
 function describeHalts(cluster) {
-  const haltedCount = cluster.getHaltedSymbols().length;
-  return haltedCount === 0 ? [] : [["amber", `${formatQuantity(haltedCount, "symbol")} halted`]];
+  return Object.entries({
+    halted: cluster.getHaltedSymbols().length,
+    "paused until an auction": cluster.getSymbolsAwaitingAuction().length,
+  })
+    .filter(([, symbolCount]) => symbolCount > 0)
+    .map(([state, symbolCount]) => ["amber", `${formatQuantity(symbolCount, "symbol")} ${state}`]);
+}
+
+/**
+ * @param {Cluster} cluster an active site
+ * @returns {Badge[]} a warning if no replica of some partition reaches a standby replica of that partition
+ */
+function describeStandby(cluster) {
+  const indexes = cluster.partitions
+    .filter(({ nodes }) => sumValues(nodes.map((node) => node.getValue("other_site_reachable_replicas"))) === 0)
+    .map(({ index }) => index);
+  const scope = indexes.length === cluster.partitions.length ? "" : ` in partition ${indexes.join(", ")}`;
+  return indexes.length === 0 ? [] : [["red", `Standby site unreachable${scope}`]];
 }
 
 /**

@@ -1,11 +1,12 @@
 // The lists of the hottest and of the halted symbols. Each symbol links to its book.
 
 import { createElement, getElement } from "./dom.js";
-import { formatCount } from "./format.js";
+import { formatCount, formatSum } from "./format.js";
 
 /** @import { Cluster } from "./cluster.js" */
 
 const HOT_SYMBOL_COUNT = 8;
+const MESSAGE_GAUGE = "hot_symbol_messages_per_second";
 
 /**
  * @param {Cluster} cluster
@@ -15,7 +16,7 @@ export function createHotSymbols(cluster) {
   const rates = new Map(
     cluster.getCurrentPublishers().flatMap((node) => node.getSeries("hot_symbol_events_per_second")),
   );
-  const messageRates = cluster.sumSeries("hot_symbol_messages_per_second");
+  const messageRates = cluster.sumSeries(MESSAGE_GAUGE);
   // A flood of refused orders has no events.
   const loads = new Map(
     [...rates, ...messageRates].map(([symbol, rate]) => [symbol, Math.max(rate, rates.get(symbol) ?? 0)]),
@@ -31,7 +32,7 @@ export function createHotSymbols(cluster) {
         createElement("span", { class: "name" }, symbol),
         createElement("progress", { class: "blue", value: loads.get(symbol) ?? 0, max: maxLoad }),
         createElement("span", {}, formatCount(rates.get(symbol))),
-        createElement("span", {}, formatCount(messageRates.get(symbol))),
+        createElement("span", {}, formatSum(messageRates.get(symbol), cluster.isSumIncomplete(MESSAGE_GAUGE, symbol))),
       ),
     );
 }
@@ -44,6 +45,9 @@ export function createHaltedSymbols(cluster) {
   const unknown = cluster.partitions.filter((partition) => !partition.findStateSource()).map(({ index }) => index);
   return [
     ...cluster.getHaltedSymbols().map((symbol) => createLink(symbol, "badge amber", symbol)),
+    ...cluster
+      .getSymbolsAwaitingAuction()
+      .map((symbol) => createLink(symbol, "badge amber", `${symbol} until auction`)),
     ...(unknown.length > 0
       ? [createElement("p", { class: "muted" }, `Unknown in partition ${unknown.join(", ")}`)]
       : []),

@@ -16,6 +16,7 @@ import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
+import com.wakefield.wex.transport.metrics.MetricSink;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -50,12 +51,16 @@ public final class SiteMonitor {
     /** Also the longest that a replica's start waits for a site that does not answer. */
     private static final long POLL_INTERVAL_NS = SECONDS.toNanos(1);
 
+    private static final long REACHABILITY_TIMEOUT_NS = SECONDS.toNanos(5);
+    private static final int UNKNOWN_COUNT = -1;
+
     private final EventLoop loop;
     private final ConfigHolder configHolder;
     private final NodeConfig node;
     private final Credentials credentials;
     private final Map<Endpoint, AdminConnection> connections = new HashMap<>();
     private final Set<Endpoint> awaitedEndpoints = new HashSet<>();
+    private final Map<Endpoint, Long> replyTimesNs = new HashMap<>();
     private final CompletableFuture<Boolean> firstPoll = new CompletableFuture<>();
     private final Timer fenceTimer;
     private ConfigOrdinal knownOrdinal = ConfigOrdinal.NONE;
@@ -64,6 +69,7 @@ public final class SiteMonitor {
     private ConfigOrdinal comparedOrdinal = ConfigOrdinal.NONE;
 
     private Successor knownSuccessor = new Successor(0);
+    private volatile int reachableReplicaCount = UNKNOWN_COUNT;
 
     /** A node's configuration. */
     public interface ConfigHolder {
@@ -131,8 +137,32 @@ public final class SiteMonitor {
         loop.createTimer(() -> {
                     firstPoll.complete(true);
                     sendRequests();
+                    reachableReplicaCount = configHolder
+                            .getVersion()
+                            .site()
+                            .map(this::countReachableReplicas)
+                            .orElse(UNKNOWN_COUNT);
                 })
                 .scheduleRepeating(POLL_INTERVAL_NS);
+    }
+
+    /** Call this on any thread. Only the replicas of an exchange with two sites have a metric. */
+    public void collectMetrics(MetricSink sink) {
+        int replicaCount = reachableReplicaCount;
+        if (replicaCount != UNKNOWN_COUNT) {
+            sink.addGauge(
+                    "other_site_reachable_replicas",
+                    "The partition's replicas at the other site that have answered within 5 s.",
+                    replicaCount);
+        }
+    }
+
+    private int countReachableReplicas(SiteFile site) {
+        replyTimesNs.values().removeIf(timeNs -> loop.getNowNs() - timeNs > REACHABILITY_TIMEOUT_NS);
+        return (int) site.otherNodes().stream()
+                .filter(other -> other.kind() == NodeKind.REPLICA && other.partition() == node.partition())
+                .filter(replica -> replyTimesNs.containsKey(replica.getEndpoint(Service.ADMIN)))
+                .count();
     }
 
     private SiteState getState() {
@@ -201,6 +231,9 @@ public final class SiteMonitor {
         CompletableFuture<ConfigFiles> reply = getConnection(endpoint).sendRequest(ConfigOperations.READ, knownOrdinal);
         Replies.runWhenDone(reply, loop::execute, () -> {
             awaitedEndpoints.remove(endpoint);
+            if (!reply.isCompletedExceptionally()) {
+                replyTimesNs.put(endpoint, loop.getNowNs());
+            }
             if (!reply.isCompletedExceptionally() && reply.join().toOrdinal().follows(knownOrdinal)) {
                 onNewerFiles(reply.join());
             }

@@ -263,6 +263,11 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
         return state.auctions.isPreOpen;
     }
 
+    /** Returns the lowest listing index from {@code startIndex} on whose symbol awaits an auction, or -1. */
+    public int findNextCollectingBook(int startIndex) {
+        return state.auctions.collectingBooks.nextSetBit(startIndex);
+    }
+
     public List<Long> getBrokenMatchIds() {
         return List.copyOf(state.brokenMatchIds);
     }

@@ -79,6 +79,22 @@ final class MarketMonitor {
         for (String symbol : haltedSymbols) {
             sink.addGauge("symbol_halted", "1 for each symbol that has a halt of its own.", 1, "symbol", symbol);
         }
+        if (!engine.isPreOpen()) {
+            collectAwaitedAuctions(sink, engine);
+        }
+    }
+
+    private static void collectAwaitedAuctions(MetricSink sink, MatchingEngine engine) {
+        for (int index = engine.findNextCollectingBook(0);
+                index >= 0;
+                index = engine.findNextCollectingBook(index + 1)) {
+            sink.addGauge(
+                    "symbol_awaiting_auction",
+                    "1 for each symbol that does not trade until an auction, although the market is open.",
+                    1,
+                    "symbol",
+                    Symbols.decode(engine.getBooks().get(index).getSymbol()));
+        }
     }
 
     /** The console needs no login, so it must not show a member's orders or limits. */

@@ -14,6 +14,7 @@ import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.auth.CredentialLease;
+import com.wakefield.wex.transport.metrics.MetricSink;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,6 +68,11 @@ final class AdminService implements AutoCloseable {
     /** See {@link SiteMonitor#createTokens}. */
     SiteTokens createSiteTokens(Supplier<ConfigVersion> versionSupplier) {
         return siteMonitor.createTokens(versionSupplier);
+    }
+
+    /** Call this on any thread. */
+    void collectMetrics(MetricSink sink) {
+        siteMonitor.collectMetrics(sink);
     }
 
     void setRunningNode(NodeConfig node) {

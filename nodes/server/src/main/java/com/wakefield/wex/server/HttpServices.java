@@ -12,9 +12,11 @@ import com.wakefield.wex.server.http.NodeAccess;
 import com.wakefield.wex.server.monitor.NodeMonitor;
 import com.wakefield.wex.server.monitor.TargetsPage;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.metrics.MetricSink;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** All that a node serves on its HTTP port during one trading day: health, metrics, events and the console. */
@@ -29,7 +31,8 @@ final class HttpServices implements AutoCloseable {
             Supplier<ClusterConfig> configSupplier,
             NodeConfig node,
             Path dataDirectory,
-            Set<String> knownNodeNames)
+            Set<String> knownNodeNames,
+            Consumer<MetricSink> adminMetrics)
             throws IOException {
         ClusterConfig config = configSupplier.get();
         NodeAccess access = new NodeAccess(config);
@@ -37,7 +40,14 @@ final class HttpServices implements AutoCloseable {
         NodeEventRecorder recorder =
                 new NodeEventRecorder(server.getExecutor(), eventStore, loop.getClock(), node.name());
         loop.setEventRecorder(recorder);
-        monitor = new NodeMonitor(server, access, loop, configSupplier, node, dataDirectory, recorder::collectMetrics);
+        monitor = new NodeMonitor(
+                server,
+                access,
+                loop,
+                configSupplier,
+                node,
+                dataDirectory,
+                adminMetrics.andThen(recorder::collectMetrics));
         server.addRoute(
                 TargetsPage.PATH,
                 exchange -> TargetsPage.sendPage(exchange, configSupplier.get().nodes()));

@@ -13,6 +13,7 @@ import com.wakefield.wex.config.cluster.ClusterDay;
 import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.config.cluster.Service;
+import com.wakefield.wex.config.text.EnumNames;
 import com.wakefield.wex.fix.FixGatewayNode;
 import com.wakefield.wex.gateway.GatewayNode;
 import com.wakefield.wex.marketdata.PublisherNode;
@@ -127,7 +128,7 @@ final class NodeRunner {
                 dataDirectory,
                 spinNs);
 
-        HttpServices httpServices = startHttpServices(knownNames);
+        HttpServices httpServices = startHttpServices(knownNames, admin);
         NodeMonitor monitor = httpServices.getMonitor();
         SpinningExecutor matcherExecutor = nodeConfig.kind() == NodeKind.REPLICA && cpuPlan.hasMatcherThreads()
                 ? new SpinningExecutor("matcher", spinNs)
@@ -165,7 +166,7 @@ final class NodeRunner {
         if (hasLostData) {
             loop.getEventRecorder().recordEvent(Kind.DOWN, "has lost its files, and rebuilds");
         } else {
-            loop.getEventRecorder().recordEvent(Kind.STOP, hasEnded ? "has ended its trading day" : "has stopped");
+            loop.getEventRecorder().recordEvent(Kind.STOP, describeStop());
         }
 
         admin.detachLoop();
@@ -185,6 +186,18 @@ final class NodeRunner {
                 : Optional.empty();
     }
 
+    private String describeStop() {
+        if (!hasEnded) {
+            return "has stopped";
+        }
+        if (version.getSiteRole() != siteRole) {
+            return "has stopped because its site is now " + EnumNames.format(version.getSiteRole());
+        }
+        return version.config().day().equals(startConfig.day())
+                ? "has been removed or replaced"
+                : "has ended its trading day";
+    }
+
     private ArchiveLink openArchiveLink() throws IOException {
         ArchiveLink archiveLink =
                 new ArchiveLink(dataDirectory, ArchiveRoot.findForNode(version.directory(), nodeConfig));
@@ -195,8 +208,9 @@ final class NodeRunner {
         return archiveLink;
     }
 
-    private HttpServices startHttpServices(Set<String> knownNodeNames) throws IOException {
-        return new HttpServices(loop, () -> version.config(), nodeConfig, dataDirectory, knownNodeNames);
+    private HttpServices startHttpServices(Set<String> knownNodeNames, AdminService admin) throws IOException {
+        return new HttpServices(
+                loop, () -> version.config(), nodeConfig, dataDirectory, knownNodeNames, admin::collectMetrics);
     }
 
     private void serveUntilDayEnds(ManagedNode node, AdminService admin, BooleanSupplier isStopRequested) {

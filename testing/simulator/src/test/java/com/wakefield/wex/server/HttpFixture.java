@@ -17,7 +17,7 @@ public final class HttpFixture implements AutoCloseable {
     private boolean stopped;
 
     public HttpFixture(ClusterConfig config, NodeConfig relay, Path dataDirectory) throws IOException {
-        HttpServices services = new HttpServices(loop, () -> config, relay, dataDirectory, new HashSet<>());
+        HttpServices services = new HttpServices(loop, () -> config, relay, dataDirectory, new HashSet<>(), sink -> {});
         services.getMonitor().startSampling(new Node() {
             @Override
             public Role getRole() {

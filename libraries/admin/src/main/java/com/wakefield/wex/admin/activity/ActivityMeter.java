@@ -13,7 +13,8 @@ import org.agrona.collections.Long2LongCounterMap;
 
 /** Names the members and symbols with the most messages, and the members with the most busy replies. */
 public final class ActivityMeter {
-    private static final int TOP_COUNT = 10;
+    /** Far above the console's rows, which sum all gateways' lists. Equals MAX_RANKING_LENGTH in cluster.js. */
+    private static final int TOP_COUNT = 100;
 
     /** Two readers that ask at nearly the same time get the same rates, instead of those of a very short window. */
     private static final long MIN_WINDOW_NS = MILLISECONDS.toNanos(900);
@@ -63,19 +64,19 @@ public final class ActivityMeter {
         }
         memberMessageRates.forEach(rate -> sink.addGauge(
                 "hot_member_messages_per_second",
-                "The request rates of the ten members that send most, since metrics were last read.",
+                "The request rates of the 100 members that send most, since metrics were last read.",
                 rate.perSecond,
                 "member",
                 rate.name));
         memberBusyRates.forEach(rate -> sink.addGauge(
                 "hot_member_busy_replies_per_second",
-                "The rates of the ten members that get the most busy replies, since metrics were last read.",
+                "The rates of the 100 members that get the most busy replies, since metrics were last read.",
                 rate.perSecond,
                 "member",
                 rate.name));
         symbolMessageRates.forEach(rate -> sink.addGauge(
                 "hot_symbol_messages_per_second",
-                "The request rates of the ten busiest symbols, refused ones included, since metrics were last read.",
+                "The request rates of the 100 busiest symbols, refused ones included, since metrics were last read.",
                 rate.perSecond,
                 "symbol",
                 rate.name));

@@ -51,16 +51,19 @@ abstract class ConsoleTestBase extends SystemTestBase {
         return config.tls().getHttpUri(node, "/").toString();
     }
 
-    /** Repeats the order while a pause of this machine makes the exchange answer busy. */
-    void enterOrder(int session, String order) {
-        WexProcess.waitUntil("the order " + order, () -> {
-            WexProcess command = startWex("order enter --dir D --session " + session + " " + order);
-            if (command.waitForExit() != 0) {
-                command.expectFailure("busy");
-                return false;
-            }
-            return true;
-        });
+    /** Repeats the order while a pause of this machine makes the exchange answer busy. Returns the command's output. */
+    String enterOrder(int session, String order) {
+        return WexProcess.waitForValue(
+                        "the order " + order,
+                        () -> startWex("order enter --dir D --session " + session + " " + order),
+                        command -> {
+                            if (command.waitForExit() != 0) {
+                                command.expectFailure("busy");
+                                return false;
+                            }
+                            return true;
+                        })
+                .readOutput();
     }
 
     void killNode(String nodeName) {
