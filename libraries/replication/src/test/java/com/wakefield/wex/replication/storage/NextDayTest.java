@@ -14,6 +14,7 @@ import com.wakefield.wex.replication.metadata.IdentityFile;
 import com.wakefield.wex.replication.search.StoredState;
 import com.wakefield.wex.replication.segment.SegmentDirectory;
 import com.wakefield.wex.replication.segment.SegmentFiles;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.time.Duration;
@@ -172,6 +173,30 @@ class NextDayTest {
         assertThat(countEntries(getPastDisk(2027_01_08)))
                 .isEqualTo(expectedCount)
                 .isLessThan(20);
+    }
+
+    @Test
+    @ExpectedFailure(bug = 967, message = "the entries of the kept day")
+    void shouldGiveTheDirectoryOfALostDayToTheSameDateThatBeginsAndEndsAgain() {
+        replicaSet.saveInputs(25);
+        replicaSet.finishBackgroundWork();
+        enterSecondDay();
+        for (TestReplica replica : replicas) {
+            replica.crash();
+            replica.getDisk().wipe();
+            replica.getRecordDisk().wipe();
+        }
+        replicaSet.setDay(TestReplicaSet.FIRST_DAY);
+        replicas.forEach(TestReplica::start);
+        replicaSet.saveInputs(1);
+        replicaSet.finishBackgroundWork();
+        long expectedCount = countEntries(absentReplica.getDisk());
+
+        enterSecondDay();
+
+        assertThat(countEntries(getPastDisk(2027_01_08)))
+                .as("the entries of the kept day")
+                .isEqualTo(expectedCount);
     }
 
     @Test
