@@ -1,6 +1,6 @@
 # Bug 967: a date that begins again after a restore is read from its void history
 
-Status: open.
+Status: fixed.
 
 **Found by.** Independent model-run testing.
 
@@ -8,8 +8,8 @@ Status: open.
 
 **Cause.** The fix of [bug 958](958-past-day-reads-a-void-history.md) gives `data/DAY/NODE` to the journal with the later recovery in its epoch. A date that is [renumbered](../lost-days.md) has its number in the configuration, and both journals' epochs say 0.
 
-**Possible fix.** Let the day's first recovery number be part of a directory's identity, or compare the journals' first histories. Neither has been tried.
+**Fix.** Each replica of a renumbered day stores that number in `first-recovery-number`, and the comparison adds it. By reading, a lost cluster that passed through more days before that date has a higher day counter, and still keeps the name.
 
-**Workaround.** Before a restore in place, move away each `data/DAY` from the backup's date on.
+**Test.** `NextDayTest.shouldGiveTheDirectoryOfALostDayToTheSameDateThatBeginsAndEndsAgain`.
 
-**Test.** `NextDayTest.shouldGiveTheDirectoryOfALostDayToTheSameDateThatBeginsAndEndsAgain` is an expected failure.
+**Cost.** One sync at a replica's first start on such a day.

@@ -9,6 +9,7 @@ import com.wakefield.wex.replication.log.JournalReader;
 import com.wakefield.wex.replication.log.JournalSyncer;
 import com.wakefield.wex.replication.log.LogVerifier;
 import com.wakefield.wex.replication.metadata.DataIdentity;
+import com.wakefield.wex.replication.metadata.FirstRecoveryFile;
 import com.wakefield.wex.replication.metadata.ForeignDataException;
 import com.wakefield.wex.replication.metadata.IdentityFile;
 import com.wakefield.wex.replication.metadata.ValueFile;
@@ -151,9 +152,13 @@ public record DataDirectory(DiskTree directory, DiskTree dataRoot, String nodeNa
         return index;
     }
 
-    /** Returns the number of the last recovery, restore or promotion in the synced journal on {@code disk}. */
+    /**
+     * Returns the number of the last recovery, restore or promotion in the synced journal on {@code disk}, the day's
+     * first included.
+     */
     public static int readRecoveryNumber(Disk disk) {
-        return Recoveries.getRecoveryNumber(JournalSyncer.readSyncedEnd(disk).lastEpoch());
+        return FirstRecoveryFile.readNumber(disk).orElse(0)
+                + Recoveries.getRecoveryNumber(JournalSyncer.readSyncedEnd(disk).lastEpoch());
     }
 
     /** Moves the data aside if its identity file names a day before {@code day}. */

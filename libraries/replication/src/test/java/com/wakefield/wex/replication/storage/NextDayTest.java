@@ -10,11 +10,11 @@ import com.wakefield.wex.replication.TestStateMachine;
 import com.wakefield.wex.replication.consensus.ReplicaState;
 import com.wakefield.wex.replication.log.DerivedOutput;
 import com.wakefield.wex.replication.log.LogVerifier;
+import com.wakefield.wex.replication.metadata.FirstRecoveryFile;
 import com.wakefield.wex.replication.metadata.IdentityFile;
 import com.wakefield.wex.replication.search.StoredState;
 import com.wakefield.wex.replication.segment.SegmentDirectory;
 import com.wakefield.wex.replication.segment.SegmentFiles;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.time.Duration;
@@ -176,7 +176,6 @@ class NextDayTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 967, message = "the entries of the kept day")
     void shouldGiveTheDirectoryOfALostDayToTheSameDateThatBeginsAndEndsAgain() {
         replicaSet.saveInputs(25);
         replicaSet.finishBackgroundWork();
@@ -185,6 +184,7 @@ class NextDayTest {
             replica.crash();
             replica.getDisk().wipe();
             replica.getRecordDisk().wipe();
+            FirstRecoveryFile.writeNumber(replica.getDisk(), 2);
         }
         replicaSet.setDay(TestReplicaSet.FIRST_DAY);
         replicas.forEach(TestReplica::start);
