@@ -608,8 +608,12 @@ Models that had written none of these changes read each existing test, planted b
 | `MemoryPlanTest` | As strict. It records that 4 GiB now hold 3.5 million orders instead of 5 million |
 | `AuctionRulesTest.shouldKeepTheFillsOfASequencedAuctionWhileOtherSymbolsTrade` | As strict |
 | `PromotionScenarioTest`: an interrupted promotion keeps open orders; `StandbyIT` blocks the command before it kills it | Stricter, and deterministic. Only the simulator kills a promotion during its activation |
-| `SimulatedOperator` counts consecutive calls of one operation as one step | **Weaker:** no crash falls between them. It now runs the real ballot |
+| `SimulatedOperator` counts consecutive calls of one operation as one step | **Weaker:** no crash fell between them. It has since merged only identical calls, and it runs the real ballot |
 | Bug 617's seed became `ColdElectionScenarioTest` | As strict |
-| The simulator's members tolerate a refusal as in use | **Slightly weaker** than needed, since only a drop copy's first process can get one |
+| The simulator's members tolerate a refusal as in use | **Slightly weaker** than needed, and since limited to the drop copy's process that can get one |
 | Planted `take-an-interrupted-promotion-for-the-last-entry` went with its code | Its successor, `PreparedFork`, had no planted bug |
 | The reference book follows rules 5; `DropCopyOrderChecker` is new | Exact comparisons. The condition for a repeated member-wide cancel is the product's own |
+| `NextDayPlanTest`'s case of renames became `ShortSaleInheritanceTest` | As strict for chains. Nothing asserts directly that a symbol outside them keeps its name |
+| `EarlierClientTest` has a shorter cut; `CatchUpTest` loses bug 610's expected failure | Stricter |
+
+Not reviewed: the changes that answered these reviews, the timeouts of [bug 966](bugs/966-warm-up-tests-time-out.md), and the additions to the tests of inquiries and the console.

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The fix of [bug 958](958-past-day-reads-a-void-history.md) gives `data/DAY/NODE` to the journal with the later recovery in its epoch. A date that is [renumbered](../lost-days.md) has its number in the configuration, and both journals' epochs say 0.
 
-**Fix.** Each replica of a renumbered day stores that number in `first-recovery-number`, and the comparison adds it. By reading, a lost cluster that passed through more days before that date has a higher day counter, and still keeps the name.
+**Fix.** Each replica of a renumbered day stores that number in `first-recovery-number`, and the comparison adds it. That also corrects the rebuilding of the date's ITCH session. [Bug 969](969-void-day-with-a-higher-counter.md) remains.
 
 **Test.** `NextDayTest.shouldGiveTheDirectoryOfALostDayToTheSameDateThatBeginsAndEndsAgain`.
 

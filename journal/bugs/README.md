@@ -376,8 +376,11 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [709](709-promotion-denies-its-fence.md) | fixed | A promotion fences the active site, and says that nothing has changed |
 | [710](710-promotion-skips-the-node-checks.md) | fixed | A planned switch stops trading for a site that cannot serve |
 | [711](711-no-reset-after-empty-fix-journal.md) | fixed | A session that is created after a restore needs no reset |
+| [712](712-planned-switch-drops-closing-auctions.md) | fixed | A planned switch during the close drops the remaining closing auctions |
+| [713](713-new-site-has-no-mold-channel.md) | fixed | A promoted or restored site silently has no MoldUDP64 channel |
 | [714](714-restore-seeds-with-wrong-reports.md) | fixed, as bugs 616 and 618 | After a simulated restore, a reader has wrong or repeated reports |
 | [715](715-clone-without-its-own-entry.md) | fixed, in the scenario | The simulator expects the refusal of a clone that has no foreign entry |
+| [716](716-standby-never-repairs-its-logs.md) | fixed | A damaged standby replica is never repaired, and blocks a planned switch |
 | [717](717-backup-directory-is-not-synced.md) | fixed | A backup's directory entry is not synced |
 | [720](720-notice-reads-side-lists-as-orders.md) | fixed | A recovery notice ends all nodes of a FIX shard |
 | [721](721-next-day-misjudges-proxied-reader.md) | fixed | `next-day` discards the reports of a member that reads through a backup |
@@ -420,8 +423,18 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [787](787-mold-gap-serves-four-readers.md) | fixed | After a restart, MoldUDP64 fills gaps for only four readers every 2 s |
 | [788](788-foreign-sequence-never-rejected.md) | fixed | A foreign sequence is never rejected while the connection names others |
 | [789](789-glimpse-loses-a-halt-reason.md) | fixed | After the close, GLIMPSE loses a market halt's reason |
+| [800](800-removed-member-fix-orders.md) | fixed | `remove-member` hides that day's FIX orders |
+| [801](801-incomplete-fix-journal-of-past-day.md) | fixed | `find-order --day` trusts an incomplete FIX journal |
+| [802](802-refusal-in-another-partition.md) | fixed | `find-order` omits a refusal in another partition |
+| [803](803-past-day-gateway-refusals.md) | fixed | `find-order --day` silently omits gateways' refusals |
 | [804](804-break-changes-other-close.md) | fixed | A break after the close changes another symbol's official close |
+| [805](805-past-day-released-fix-snapshot.md) | fixed | `find-order --day` fails at an earlier release's FIX snapshot |
+| [806](806-export-of-upgrade-day.md) | fixed | `export-trades --day` fails for a day that an earlier release began |
+| [807](807-open-ignores-unpublished-edits.md) | open | Unpublished edits do not stop `open` |
 | [808](808-close-without-prices.md) | fixed | `close` succeeds without `prices.csv` |
+| [809](809-restart-ends-early-libraries.md) | open | A gateway's restart ends programs of the first two libraries |
+| [810](810-check-accuses-earlier-histories.md) | open | `wex check` accuses a right history of the third release |
+| [811](811-event-order-after-clock-step.md) | fixed | `find-order` lists events in the wrong order after a clock step |
 | [812](812-formula-behind-tab.md) | fixed | An export keeps a formula behind a tab or a carriage return |
 | [820](820-ready-without-a-full-copy.md) | fixed | Emptying ready replicas in turn loses the day |
 | [821](821-truncated-entries-pass-verification.md) | fixed | Truncated entries pass verification, and halt the set |
@@ -429,12 +442,18 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [823](823-next-day-keeps-a-partial-copy.md) | fixed | `next-day` keeps a partial copy, and the inquiries choose it |
 | [824](824-slow-primary-disk-sets-the-pace.md) | fixed | A primary with a slow disk refuses orders, and does not step down |
 | [825](825-failed-handover-leaves-its-epoch.md) | fixed | After a failed handover, restarting a backup deposes the primary |
+| [830](830-console-hides-paused-symbols.md) | fixed | The console hides symbols that are paused or await their reopening |
+| [831](831-console-sums-truncated-rankings.md) | fixed | The console understates the message rates of hot symbols |
+| [832](832-console-misreports-two-sites.md) | fixed | The console misreports a promotion, a standby's book and a dead standby |
+| [833](833-console-nets-a-break-against-new-trades.md) | fixed | The console subtracts a break from a row of new trades |
 | [840](840-former-primary-states-a-queue.md) | fixed | After a failover under load, a gateway refuses most of a normal load |
 | [841](841-late-cancel-on-disconnect.md) | fixed | After a gateway's failure, orders trade seconds past their grace period |
 | [842](842-short-grace-period-deposes-the-primary.md) | fixed | With many sessions and a short grace period, a gateway's failure deposes the primary |
 | [843](843-drop-copy-of-many-sessions.md) | fixed | The drop copy of thousands of sessions cannot replay |
 | [844](844-mass-cancel-stalls-opening.md) | fixed | A mass cancel during the opening stalls the partition |
 | [845](845-free-sweeps-of-slices.md) | fixed | Free sweeps of reserve orders make other members' orders busy |
+| [846](846-restart-concentrates-sessions.md) | open | A rolling restart leaves most sessions on one gateway |
+| [847](847-borrowed-sessions-never-return.md) | open | Sessions that left a slow gateway may never return |
 | [848](848-commands-pause-large-replicas.md) | open | Operators' commands make a large partition elect a primary |
 | [849](849-drop-copy-after-a-large-recovery.md) | fixed | After a restore, a large member's drop copy is evicted at every login |
 | [860](860-replaces-leak-heap.md) | fixed | Replaces leak heap until all publishers exit |
@@ -446,6 +465,8 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [870](870-https-key-updates-fill-heap.md) | fixed | One HTTPS connection fills a node's heap |
 | [871](871-fix-key-updates.md) | fixed | TLS KeyUpdates make a FIX shard's orders busy, and grow its buffers |
 | [900](900-overlapping-promotions.md) | fixed | Two overlapping promotions fence the new standby for good |
+| [901](901-promotion-keeps-void-entries.md) | fixed | A forced switch back keeps void entries, and loses the successor's |
+| [902](902-old-site-halts-its-successor.md) | fixed | An old site that returns with its own beginning of the day halts its successor |
 | [920](920-max-floor-discarded.md) | fixed | FIX discards a MaxFloor of at least OrderQty |
 | [921](921-filled-status-after-a-break.md) | fixed | A FIX order with broken shares ends as filled |
 | [922](922-valid-list-request-rejected.md) | fixed | A valid FIX list request gets a session Reject |
@@ -471,7 +492,11 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [962](962-fix-floods-make-others-busy.md) | fixed | Several FIX floods make a quiet member's orders busy |
 | [963](963-proxy-clock-decays-behind-backlog.md) | fixed | A member that reads slowly through a backup gets only busy after three minutes |
 | [964](964-formats-changed-under-released-numbers.md) | fixed | Formats changed under the numbers of 0.4.0 |
+| [965](965-new-member-gets-a-lost-session.md) | fixed | A new member gets a session that the journal has for another |
 | [966](966-warm-up-tests-time-out.md) | fixed | The warm-up's tests depend on the host's speed |
+| [967](967-repeated-date-reads-a-void-history.md) | fixed | A date that begins again after a restore is read from its void history |
+| [968](968-old-publisher-copy-hides-a-session.md) | open | An old copy of a publisher's directory displaces a complete ended session |
+| [969](969-void-day-with-a-higher-counter.md) | open | A void day with a higher counter keeps its date's directory |
 | [970](970-damaged-voter-blocks-first-history.md) | fixed | Damage to one replica keeps down a day that two replicas began |
 | [975](975-itch-reuses-a-broken-match-number.md) | fixed | ITCH reuses a match number after breaking it |
 | [976](976-itch-directory-lacks-tier-and-ipo-flag.md) | fixed | ITCH's directory has no LULD tier and no IPO flag |
