@@ -33,6 +33,12 @@ test=marketdata.websocket.ResumeTest#shouldWaitAsLongAsTheRelayIsBehind \
   define_mutation reject-a-sequence-by-a-stale-book BookTopics '!records.isStale(topicIndex) && ' ''
 test=marketdata.ItchSessionNameTest#shouldRejectTheEarlierNameIfAMessageIsFromAnEntryThatWasNotKnownAsSaved \
   define_mutation resume-itch-after-unsaved-entries SessionNames 'lastMessagePosition <= input.savedPosition()' 'true'
+test=marketdata.ItchDayTest#shouldNameTheReplacementOfAVoidSessionOnTheNextDay \
+  define_mutation ignore-void-names-of-ended-sessions EarlierSessions 'SessionNames.hasDate(name, currentFormat)' 'true'
+test=marketdata.RequestedMoveTest#shouldTryEveryRelayInOneMove \
+  define_mutation try-one-relay-per-move FeedConnector 'moveSchedule.isMoveRequested()' 'false'
+test=marketdata.conflation.SubscriptionRequestsTest#shouldChargeLongTasksToTheirAccount \
+  define_mutation ignore-excess-steps RequestScheduler 'excessStepCount < ROUND_ROBIN_QUANTUM && ' ''
 
 # Datagrams
 test=marketdata.datagram.DatagramFeedTest#shouldRepairTheLostUpdateOfAQuietSymbolAndNotConfirmTheOldBook \

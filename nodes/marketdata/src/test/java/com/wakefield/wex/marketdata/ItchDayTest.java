@@ -146,6 +146,27 @@ class ItchDayTest {
     }
 
     @ParameterizedTest
+    @CsvSource({
+        "270108P000,+the current session is 0108ABCDEF",
+        "T70108P000,+the current session is T108ABCDEF",
+        "T108ABCDEF,+the session is of another day"
+    })
+    void shouldNameTheReplacementOfAVoidSessionOnTheNextDay(String name, String expectedCause) {
+        startDay(ProtocolVersion.CURRENT, OPEN);
+        long savedPosition = feed.partition.getEndPosition();
+        feed.partition.enterOrder(TestClusters.ACME, Side.BUY, 100, 100_000);
+        appendInputs(History.encodeInput(Long.parseLong("ZZABCDEF", 36), savedPosition), CLOSE, END_OF_DAY);
+        feed.runFor(100);
+        startNextDay();
+
+        SoupReader late = new SoupReader(feed, PUBLISHER, Service.ITCH, "Litch-1Password  %s%20d".formatted(name, 2));
+        feed.runFor(500);
+
+        assertThat(late.packets).hasSize(2).startsWith("JS");
+        assertThat(late.packets.get(1)).startsWith(expectedCause);
+    }
+
+    @ParameterizedTest
     @CsvSource({"5,2", "4,1"})
     void shouldWithdrawBandsThatWereRemovedDuringAHalt(int version, int expectedCount) {
         long symbol = Symbols.encode("NEW");

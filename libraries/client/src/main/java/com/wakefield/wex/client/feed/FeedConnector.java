@@ -117,6 +117,9 @@ public final class FeedConnector implements AutoCloseable {
     private @Nullable Link candidate;
     private PartitionSet usedPartitions = PartitionSet.NONE;
     private int nextServerIndex;
+    /** The servers that the present move has yet to try, if its attempts fail. */
+    private int untriedServerCount;
+
     private int overdueCheckCount;
     private long silenceExtensionNs;
     private boolean readEnabled = true;
@@ -138,7 +141,7 @@ public final class FeedConnector implements AutoCloseable {
         this.failover = failover;
         this.handler = handler;
         this.schedule = new AttemptSchedule(failover);
-        this.moveSchedule = new MoveSchedule(loop, failover, this::tryFresherServer);
+        this.moveSchedule = new MoveSchedule(loop, failover, this::startMove);
         this.attemptTimer = loop.createTimer(this::startOrAbortAttempt);
         this.fastRetryTimer = loop.createTimer(this::retryUnlessConnected);
         this.silenceTimer = loop.createTimer(this::checkSilence);
@@ -288,9 +291,15 @@ public final class FeedConnector implements AutoCloseable {
         }
     }
 
+    private void startMove() {
+        untriedServerCount = servers.size() - 1;
+        tryFresherServer();
+    }
+
     /** An unready connector makes attempts anyway. */
     private void tryFresherServer() {
-        if (ready && readEnabled && candidate == null && servers.size() > 1) {
+        if (ready && readEnabled && candidate == null && servers.size() > 1 && untriedServerCount > 0) {
+            untriedServerCount--;
             startOrAbortAttempt();
         }
     }
@@ -461,6 +470,10 @@ public final class FeedConnector implements AutoCloseable {
             }
             onStateChange();
             handler.onConnectionError(server, reason, message);
+            // The request says that a fresh server exists, but not which.
+            if (moveSchedule.isMoveRequested()) {
+                tryFresherServer();
+            }
         }
 
         private boolean isFallback() {
@@ -542,6 +555,7 @@ public final class FeedConnector implements AutoCloseable {
         private void activate() {
             Link previous = active;
             active = this;
+            untriedServerCount = 0;
             candidate = null;
             serversWithSlowLink.remove(server);
             if (previous != null

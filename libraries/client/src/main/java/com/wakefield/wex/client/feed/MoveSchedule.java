@@ -55,6 +55,10 @@ public final class MoveSchedule {
         return lagging;
     }
 
+    boolean isMoveRequested() {
+        return isMoveRequested;
+    }
+
     void setMoveRequested(boolean requested) {
         if (requested != isMoveRequested) {
             isMoveRequested = requested;

@@ -53,6 +53,9 @@ public final class ItchClient implements AutoCloseable {
     /** The number of consecutive attempts that have failed with {@link SessionRefusal#OTHER_DAY}. */
     private int otherDayRefusalCount;
 
+    /** The replacement is of an earlier day, which GLIMPSE does not serve, so it is read from sequence 1. */
+    private boolean skipsSnapshot;
+
     private boolean hasPartialSnapshot;
 
     public ItchClient(ItchOptions options, ItchListener listener) throws IOException {
@@ -134,7 +137,8 @@ public final class ItchClient implements AutoCloseable {
 
         Attempt(boolean startsAnew) throws IOException {
             this.startsAnew = startsAnew;
-            this.isSnapshot = startsAnew && !options.snapshotServers().isEmpty();
+            this.isSnapshot =
+                    startsAnew && !skipsSnapshot && !options.snapshotServers().isEmpty();
             List<Endpoint> servers = isSnapshot ? options.snapshotServers() : options.servers();
             this.server = servers.get(Math.floorMod(serverIndex, servers.size()));
         }
@@ -183,7 +187,16 @@ public final class ItchClient implements AutoCloseable {
                 replacementSession = name.length() == SESSION_LENGTH ? name : "";
             }
             fail(cause);
-            if (otherDayRefusalCount >= options.servers().size()) {
+            if (isSnapshot && !replacementSession.isEmpty() && SessionRefusal.OTHER_DAY.matches(cause)) {
+                skipsSnapshot = true;
+                otherDayRefusalCount = 0;
+            } else if (otherDayRefusalCount >= options.servers().size()) {
+                if (!replacementSession.isEmpty()) {
+                    session = replacementSession;
+                    nextSequence = 1;
+                    replacementSession = "";
+                    listener.onReset();
+                }
                 throw new IllegalStateException("no publisher continues session " + session + ": " + cause);
             }
         }
@@ -192,6 +205,7 @@ public final class ItchClient implements AutoCloseable {
             failureCount = 0;
             otherDayRefusalCount = 0;
             replacementSession = "";
+            skipsSnapshot = false;
             if (startsAnew && name.equals(session)) {
                 disconnect();
                 return;

@@ -5,7 +5,10 @@ package com.wakefield.wex.client.itch;
  * temporary causes, so these are in the debug packet that follows it, before the name of the current session.
  */
 public enum SessionRefusal {
-    /** The requested session is of the current day, and the reader's messages are not known to have survived. */
+    /**
+     * The requested session is of the current or a stored day, and the reader's messages are not known to have
+     * survived.
+     */
     REPLACED("the current session is "),
     /** This says nothing about the reader's messages. */
     OTHER_DAY("the session is of another day or partition, and not stored here; this day's is ");

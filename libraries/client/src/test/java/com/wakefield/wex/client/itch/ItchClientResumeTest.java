@@ -1,6 +1,7 @@
 package com.wakefield.wex.client.itch;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
@@ -43,6 +44,37 @@ class ItchClientResumeTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldResetBeforeItThrowsForAReplacementOfAnotherDay(boolean usesSnapshots) throws IOException {
+        String replacement = "0108ABCDEF";
+        try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            List<Endpoint> servers =
+                    List.of(new Endpoint(server.getInetAddress().getHostAddress(), server.getLocalPort()));
+            ItchOptions options = ItchOptions.forOrders(
+                            servers, usesSnapshots ? servers : List.of(), new Credentials("itch-1", "password"))
+                    .withResumePosition(SESSION, 12);
+            CompletableFuture<List<String>> logins = CompletableFuture.supplyAsync(() -> {
+                rejectLogin(server, SessionRefusal.REPLACED.formatCause(replacement));
+                return Stream.generate(() -> rejectLogin(server, SessionRefusal.OTHER_DAY.formatCause("270109P000")))
+                        .limit(usesSnapshots ? 2 : 1)
+                        .toList();
+            });
+            ResetCounter listener = new ResetCounter();
+            try (ItchClient client = new ItchClient(options, listener)) {
+                assertThatIllegalStateException().isThrownBy(() -> {
+                    while (!client.isClosed()) {
+                        client.poll(1);
+                    }
+                });
+            }
+
+            assertThat(listener.resetCount).isOne();
+            assertThat(logins.join())
+                    .allSatisfy(login -> assertThat(login).contains(replacement).endsWith("1"));
+        }
+    }
+
     private static String rejectLogin(ServerSocket server, String cause) {
         try (Socket socket = server.accept()) {
             String login = new DataInputStream(socket.getInputStream()).readUTF();
@@ -53,6 +85,20 @@ class ItchClientResumeTest {
             return login;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    private static final class ResetCounter implements ItchListener {
+        private int resetCount;
+
+        @Override
+        public void onMessage(long sequence, ByteBuffer message) {
+            throw new AssertionError("unexpected message " + sequence);
+        }
+
+        @Override
+        public void onReset() {
+            resetCount++;
         }
     }
 

@@ -62,7 +62,9 @@ record EndedSession(Disk disk, ItchBlocks format, String name, ItchLog.Position 
     }
 
     boolean hasName(String requestedName) {
-        return name.equals(requestedName) || resumeLimits.containsKey(requestedName);
+        return name.equals(requestedName)
+                || TradeChannel.formatName(name).equals(requestedName)
+                || resumeLimits.containsKey(requestedName);
     }
 
     boolean canResume(String requestedName, long requestedSequence) {

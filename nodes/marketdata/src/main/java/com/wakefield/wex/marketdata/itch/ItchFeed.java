@@ -16,7 +16,6 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.disk.Disk;
 import com.wakefield.wex.transport.node.ClientDrain;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +33,7 @@ public final class ItchFeed implements AutoCloseable {
     private final ItchLog log;
     private final ItchEncoder encoder;
     private final TradeChannel trades;
+    private final EarlierSessions earlierSessions;
     private final DayAnnouncer announcer;
     private final GlimpseSnapshots snapshots;
     private final SoupServer itchServer;
@@ -96,6 +96,8 @@ public final class ItchFeed implements AutoCloseable {
                 encoder,
                 session::getName,
                 () -> current);
+        earlierSessions = new EarlierSessions(format, log.getReadWorker(), trades::getName);
+        itchServer.addOtherSession(earlierSessions::findCursorFactory);
         itchServer.addOtherSession(trades::findCursorFactory);
         loop.addAgent(itchServer);
         loop.addAgent(glimpseServer);
@@ -109,22 +111,12 @@ public final class ItchFeed implements AutoCloseable {
 
     /** Also serves the earlier sessions that have ended in {@code directories}. This blocks. */
     public void serveEarlierSessions(List<Disk> directories) {
-        directories.stream()
-                .flatMap(directory -> EndedSession.readFile(directory).stream())
-                .filter(session -> session.precedes(format))
-                .forEach(session -> itchServer.addOtherSession(name ->
-                        session.hasName(name) ? new EndedSessionLogin(() -> session, log.getReadWorker()) : null));
+        earlierSessions.addEndedSessions(directories);
     }
 
     /** Only the end of its journal tells the name of {@code session}, so a login with any name of its day waits. */
     public void serveUnfinishedSession(UnfinishedSession session, Runnable onLogin) {
-        Supplier<@Nullable EndedSession> source = () -> {
-            onLogin.run();
-            return session.getEndedSession();
-        };
-        itchServer.addOtherSession(name -> SessionNames.hasDate(name, session.getFormat())
-                ? new EndedSessionLogin(source, log.getReadWorker())
-                : null);
+        earlierSessions.addUnfinishedSession(session, onLogin);
     }
 
     /** Applies {@code entry} to the matcher and appends the resulting messages. */

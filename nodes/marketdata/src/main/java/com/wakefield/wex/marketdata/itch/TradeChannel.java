@@ -104,8 +104,13 @@ final class TradeChannel implements AutoCloseable {
         log.close();
     }
 
-    private String getName() {
-        return NAME_PREFIX + orderSessionName.get().substring(NAME_PREFIX.length());
+    String getName() {
+        return formatName(orderSessionName.get());
+    }
+
+    /** Returns the name of the trades of the session {@code orderName}. */
+    static String formatName(String orderName) {
+        return NAME_PREFIX + orderName.substring(NAME_PREFIX.length());
     }
 
     private final class Cursor implements PacketCursor {

@@ -64,6 +64,24 @@ class SubscriptionRequestsTest {
         assertThat(subscriber.session.getSubscriptionCount()).isOne();
     }
 
+    @ParameterizedTest
+    @CsvSource({"1,250", "250,1"})
+    void shouldChargeLongTasksToTheirAccount(int sessionCount, int tasksPerSession) {
+        for (int sessionIndex = 0; sessionIndex < sessionCount; sessionIndex++) {
+            Subscriber flooder = new Subscriber("flooder");
+            for (int taskIndex = 0; taskIndex < tasksPerSession; taskIndex++) {
+                flooder.requests.addTask(0, () -> 7_500);
+            }
+        }
+        runFor(1);
+
+        Subscriber subscriber = new Subscriber("other");
+        subscriber.requests.subscribe(Symbols.ALL, 0);
+        runFor(25);
+
+        assertThat(subscriber.session.getSubscriptionCount()).isEqualTo(SYMBOL_COUNT);
+    }
+
     @Test
     void shouldLeaveSubscriptionsForAnotherAccount() {
         List<Subscriber> subscribers =
