@@ -501,3 +501,6 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [975](975-itch-reuses-a-broken-match-number.md) | fixed | ITCH reuses a match number after breaking it |
 | [976](976-itch-directory-lacks-tier-and-ipo-flag.md) | fixed | ITCH's directory has no LULD tier and no IPO flag |
 | [977](977-mold-source-address.md) | fixed | MoldUDP64 does not send from the relay's address |
+| [978](978-itch-client-keeps-void-trades.md) | fixed | `ItchClient` keeps void trades if it reconnects after `next-day` |
+| [979](979-long-messages-starve-other-accounts.md) | fixed | One account's long WebSocket messages starve other accounts |
+| [990](990-requested-move-tries-one-relay.md) | fixed | A requested move tries only one relay |
