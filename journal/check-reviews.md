@@ -616,4 +616,4 @@ Models that had written none of these changes read each existing test, planted b
 | `NextDayPlanTest`'s case of renames became `ShortSaleInheritanceTest` | As strict for chains. Nothing asserts directly that a symbol outside them keeps its name |
 | `EarlierClientTest` has a shorter cut; `CatchUpTest` loses bug 610's expected failure | Stricter |
 
-Not reviewed: the changes that answered these reviews, the timeouts of [bug 966](bugs/966-warm-up-tests-time-out.md), and the additions to the tests of inquiries and the console.
+Not reviewed: the changes that answered these reviews, the timeouts of [bug 966](bugs/966-warm-up-tests-time-out.md), the repeats of [bug 991](bugs/991-tests-give-up-on-busy.md), and the additions to the tests of inquiries and the console.

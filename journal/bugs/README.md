@@ -504,3 +504,4 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [978](978-itch-client-keeps-void-trades.md) | fixed | `ItchClient` keeps void trades if it reconnects after `next-day` |
 | [979](979-long-messages-starve-other-accounts.md) | fixed | One account's long WebSocket messages starve other accounts |
 | [990](990-requested-move-tries-one-relay.md) | fixed | A requested move tries only one relay |
+| [991](991-tests-give-up-on-busy.md) | fixed | A stalled disk fails any system test that enters an order |

@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
@@ -33,6 +35,8 @@ public abstract class SystemTestBase {
     public static final String TINY_CLUSTER =
             "--partitions 1 --gateways 1 --fix-shards 0 --publishers 1 --relays 1 --sessions 4 --set reserved_orders=1000";
     public static final String MINIMAL_CLUSTER = "--partitions 1 --gateways 1 --fix-shards 0 --publishers 0 --relays 0";
+
+    private static final Duration BUSY_TIMEOUT = Duration.ofMinutes(2);
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     public Path workingDirectory;
@@ -87,7 +91,26 @@ public abstract class SystemTestBase {
 
     /** Runs a command that must succeed, and returns its standard output. */
     public String runWex(String commandLine) {
-        return startWex(commandLine).expectSuccess().readOutput();
+        List<WexProcess> runs = runUntilNotBusy(commandLine);
+        return runs.get(runs.size() - 1).expectSuccess().readOutput();
+    }
+
+    /**
+     * Returns every run. A stalled disk can outlast the attempts of {@code wex order enter}, and BUSY guarantees that
+     * they had no effect.
+     */
+    private List<WexProcess> runUntilNotBusy(String commandLine) {
+        List<WexProcess> runs = new ArrayList<>();
+        long deadlineNs = System.nanoTime() + BUSY_TIMEOUT.toNanos();
+        WexProcess run;
+        do {
+            run = startWex(commandLine);
+            runs.add(run);
+        } while (run.waitForExit() != 0
+                && commandLine.startsWith("order enter ")
+                && run.readErrors().contains("wex: the exchange answered busy")
+                && System.nanoTime() - deadlineNs < 0);
+        return runs;
     }
 
     /**
@@ -110,9 +133,16 @@ public abstract class SystemTestBase {
 
     /** Runs a {@code wex order enter} that must be its session's first of the day. */
     public void enterFirstOrder(String commandLine) {
-        WexProcess order = startWex(commandLine).expectSuccess();
+        List<WexProcess> runs = runUntilNotBusy(commandLine);
+        WexProcess order = runs.get(runs.size() - 1).expectSuccess();
         assertThat(order.readOutput()).startsWith("accepted ");
-        assertThat(parseOrderId(order.readOutput())).isBetween(1L, 1 + countRetries(order));
+        assertThat(parseOrderId(order.readOutput()))
+                .isBetween(
+                        1L,
+                        1
+                                + runs.stream()
+                                        .mapToLong(SystemTestBase::countRetries)
+                                        .sum());
     }
 
     /** Returns the lines of {@code wex order reports}, without the BUSY replies that a pause of this machine causes. */
