@@ -2,7 +2,7 @@
 # Shared by the cluster benchmarks: a temporary cluster, a load run on it, and the check of that run.
 set -euo pipefail
 
-wex=$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/../wex
+wex=${WEX:-$(dirname "$(readlink -f "${BASH_SOURCE[0]}")")/../wex}
 work_directory=
 load_pid=
 frozen_pid=
@@ -15,6 +15,9 @@ print_help() {
 Environment:
   CLUSTER_OPTIONS  more options for wex cluster start, such as "--gateways 11"
   LOAD_OPTIONS     more options for wex load, such as "--resting-orders 2000000"
+  WEX              the wex command of another build, to measure that one
+  LOAD_WEX         the wex command that runs the load (default: the same), to compare two builds under one generator
+  SKIP_CHECK       1 omits wex check, for experiments; such a run is not a valid result
   TMPDIR           where the journals and histories go (default: /tmp); it should be on a disk
 HELP
 }
@@ -46,7 +49,7 @@ run_cluster_command() {
 start_load() {
   local options
   read -ra options <<<"${LOAD_OPTIONS:-}"
-  "$wex" load --dir "$work_directory/cluster" --output "$work_directory/run" "$@" "${options[@]}" \
+  "${LOAD_WEX:-$wex}" load --dir "$work_directory/cluster" --output "$work_directory/run" "$@" "${options[@]}" \
     >"$work_directory/summary.txt" &
   load_pid=$!
 }
@@ -68,7 +71,7 @@ finish_load() {
   local status=0
   wait "$load_pid" || status=$?
   load_pid=
-  if ((status == 0)); then
+  if ((status == 0)) && [[ ${SKIP_CHECK:-} != 1 ]]; then
     "$wex" check "$work_directory/run" --dir "$work_directory/cluster" >&2 || status=$?
   fi
   cat "$work_directory/summary.txt"
