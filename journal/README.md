@@ -69,6 +69,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [synced-journal](synced-journal.md) | Syncing by default, on any two journals |
 | [direct-appends](direct-appends.md) | Direct I/O into zeroed segments, and what else did or did not shorten a sync |
 | [disk-throttling](disk-throttling.md) | Why a long peak refused orders, and keeping the output log in memory while the disk is slow |
+| [surge-time](surge-time.md) | Where the full surge's time goes, against the floor and a build without the queue limit |
 | [io-scheduler](io-scheduler.md) | One paced scheduler for all bulk I/O |
 | [archive-ownership](archive-ownership.md) | Who may write to an archive |
 | [compact-journal](compact-journal.md) | Packing orders for the wire and the file, and the limits that counted bytes |
