@@ -123,7 +123,11 @@ class HistoryCommandsTest {
     @Test
     void shouldPassACleanRunAndSayWhatNeedsTheJournals() {
         assertThat(runWex("check", outputDirectory)).isZero();
-        assertThat(output.toString()).contains("7 requests, 10 reports", "Not checked: durability", "Result: clean");
+        assertThat(output.toString())
+                .contains(
+                        "7 requests, 10 reports",
+                        "Not checked: durability",
+                        "Result: clean, but durability is unchecked");
     }
 
     @Test

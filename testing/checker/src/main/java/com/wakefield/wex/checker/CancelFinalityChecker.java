@@ -72,6 +72,9 @@ final class CancelFinalityChecker {
         /** By symbol or {@link Symbols#ALL}, the highest first order ID that a sequenced mass cancel covers. */
         private final Long2LongHashMap coveredOrderIds = new Long2LongHashMap(0);
 
+        /** The same for the mass cancels that have been answered. */
+        private final Long2LongHashMap removedOrderIds = new Long2LongHashMap(0);
+
         /** By symbol or {@link Symbols#ALL}, the request IDs of the sequenced mass cancels that have no answer yet. */
         private final Long2ObjectHashMap<LongHashSet> runningRequestIds = new Long2ObjectHashMap<>();
 
@@ -96,6 +99,9 @@ final class CancelFinalityChecker {
             }
             if (request.isMassCancel()) {
                 getRunningRequestIds(request.symbol).remove(request.requestId);
+                if (answer.reportType() == ReportType.MASS_CANCELED) {
+                    raiseBound(removedOrderIds, request.symbol, request.orderId - 1);
+                }
             }
             if (request.isCancel()) {
                 if (lastAnsweredCancel == null || request.requestId > lastAnsweredCancel.requestId) {
@@ -111,11 +117,11 @@ final class CancelFinalityChecker {
 
         void checkEvent(ReportDecoder report) {
             ReportType type = report.reportType();
-            // Only the journal tells whether an auction was sequenced before the mass cancel.
-            boolean isContinuousFill = type == ReportType.FILLED && report.liquidity() != Liquidity.AUCTION;
+            // An auction that was sequenced before a mass cancel still fills, but before that one's answer.
+            Long2LongHashMap bounds = report.liquidity() == Liquidity.AUCTION ? removedOrderIds : coveredOrderIds;
             if (type == ReportType.CANCELED) {
                 inferMassCancel(report);
-            } else if ((isContinuousFill || type == ReportType.REPLACED) && isCovered(report)) {
+            } else if ((type == ReportType.FILLED || type == ReportType.REPLACED) && isWithinBound(bounds, report)) {
                 findings.addViolation(
                         Promise.CANCEL_FINALITY,
                         "order " + report.firstOrderId() + " of session " + report.session() + " was " + type
@@ -127,7 +133,7 @@ final class CancelFinalityChecker {
         /** The first order that a mass cancel removes shows that it has been sequenced, long before its answer. */
         private void inferMassCancel(ReportDecoder canceled) {
             if (EXCHANGE_REASONS.contains(canceled.reason())) {
-                coverOrders(Symbols.ALL, canceled.firstOrderId());
+                raiseBound(coveredOrderIds, Symbols.ALL, canceled.firstOrderId());
             } else if (canceled.reason() == Reason.MASS_CANCEL && canceled.firstOrderId() >= firstAcceptedOrderId) {
                 // No mass cancel of an earlier client covers an order that this one entered.
                 while (nextMassCancelIndex < massCancels.size() && !isExplained(canceled)) {
@@ -138,7 +144,7 @@ final class CancelFinalityChecker {
 
         /** A mass cancel can also cover orders of earlier logins that are not below its own ID. */
         private boolean isExplained(ReportDecoder canceled) {
-            return isCovered(canceled)
+            return isWithinBound(coveredOrderIds, canceled)
                     || !getRunningRequestIds(Symbols.ALL).isEmpty()
                     || !getRunningRequestIds(canceled.symbol()).isEmpty();
         }
@@ -146,7 +152,7 @@ final class CancelFinalityChecker {
         private void startMassCancel(SentRequest massCancel) {
             if (!refusedRequestIds.contains(massCancel.requestId)) {
                 getRunningRequestIds(massCancel.symbol).add(massCancel.requestId);
-                coverOrders(massCancel.symbol, Math.max(1, massCancel.orderId) - 1);
+                raiseBound(coveredOrderIds, massCancel.symbol, Math.max(1, massCancel.orderId) - 1);
             }
         }
 
@@ -154,15 +160,14 @@ final class CancelFinalityChecker {
             return runningRequestIds.computeIfAbsent(symbol, unused -> new LongHashSet());
         }
 
-        private void coverOrders(long symbol, long maxFirstOrderId) {
-            if (maxFirstOrderId > coveredOrderIds.get(symbol)) {
-                coveredOrderIds.put(symbol, maxFirstOrderId);
+        private static void raiseBound(Long2LongHashMap bounds, long symbol, long maxFirstOrderId) {
+            if (maxFirstOrderId > bounds.get(symbol)) {
+                bounds.put(symbol, maxFirstOrderId);
             }
         }
 
-        private boolean isCovered(ReportDecoder event) {
-            return event.firstOrderId()
-                    <= Math.max(coveredOrderIds.get(Symbols.ALL), coveredOrderIds.get(event.symbol()));
+        private static boolean isWithinBound(Long2LongHashMap bounds, ReportDecoder event) {
+            return event.firstOrderId() <= Math.max(bounds.get(Symbols.ALL), bounds.get(event.symbol()));
         }
 
         private void checkNotSentBefore(SentRequest order, @Nullable SentRequest cancel) {

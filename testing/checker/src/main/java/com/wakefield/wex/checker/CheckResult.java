@@ -52,7 +52,12 @@ public record CheckResult(Digest digest, List<Violations> violations, List<Strin
         long violatedCount =
                 violations.stream().map(Violations::promise).filter(filter).count();
         long promiseCount = Stream.of(Promise.values()).filter(filter).count();
-        return violatedCount == 0 ? "clean" : "FAILED, " + violatedCount + " of " + promiseCount + " promises violated";
+        if (violatedCount > 0) {
+            return "FAILED, " + violatedCount + " of " + promiseCount + " promises violated";
+        }
+        return filter.test(Promise.DURABILITY) && digest.journals().isEmpty()
+                ? "clean, but durability is unchecked"
+                : "clean";
     }
 
     private long sumHistories(ToLongFunction<HistoryDigest> count) {

@@ -42,6 +42,12 @@ public final class Checker {
                 digest.histories().stream()
                         .mapToLong(history -> history.orderTiming().untimedCount())
                         .sum());
+        findings.addOmission(
+                "waits of cancels over " + CancelWaitChecker.MAX_WAIT_SECONDS
+                        + " s, in which a partition or FIX shard may have been down",
+                digest.histories().stream()
+                        .mapToLong(HistoryDigest::unexplainedCancelWaitCount)
+                        .sum());
         LateOrderVerifier.verifyOrders(digest, findings);
         DigestComparison comparison = new DigestComparison(digest, findings);
         comparison.compareReceivers();
@@ -53,6 +59,12 @@ public final class Checker {
             findings.addOmission(
                     "matching in histories that were given only as digests",
                     remote.histories().size());
+            findings.addOmission(
+                    "answers to cancels that an earlier client may have sent during an auction",
+                    digest.histories().stream()
+                            .mapToLong(
+                                    history -> history.presumedDeferredAnswers().size())
+                            .sum());
             EventReplay.checkEvents(histories, digest.histories(), executor, findings);
         }
         return new CheckResult(digest, findings.getViolations(), findings.getOmissions());

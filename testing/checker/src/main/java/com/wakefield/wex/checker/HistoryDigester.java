@@ -4,6 +4,7 @@ import com.wakefield.wex.checker.ReceivedStream.Login;
 import com.wakefield.wex.checker.digest.Findings;
 import com.wakefield.wex.checker.digest.HistoryDigest;
 import com.wakefield.wex.checker.digest.Promise;
+import com.wakefield.wex.checker.digest.ReportId;
 import com.wakefield.wex.checker.digest.StreamDigest;
 import com.wakefield.wex.checker.digest.StreamDigest.StreamId;
 import com.wakefield.wex.checker.feed.FeedDigester;
@@ -16,6 +17,7 @@ import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
+import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Hashing;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -29,6 +31,8 @@ final class HistoryDigester implements HistoryListener {
     private final Int2ObjectHashMap<FixSessionChecker> fixSessions = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<CancelFinalityChecker> cancelCheckers = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<DropCopyOrderChecker> dropCopyCheckers = new Int2ObjectHashMap<>();
+    private final CancelWaitChecker cancelWaits = new CancelWaitChecker(findings);
+    private final List<ReportId> presumedDeferredAnswers = new ArrayList<>();
     private long requestCount;
     private long reportCount;
 
@@ -59,7 +63,9 @@ final class HistoryDigester implements HistoryListener {
                 orders.reportCount,
                 feeds.getBookCount(),
                 feeds.getUnreadNs(),
+                orders.cancelWaits.getUnexplainedWaitCount(),
                 delays.getTiming(),
+                orders.presumedDeferredAnswers,
                 streamDigests,
                 feeds.buildDigests(),
                 orders.findings.getViolations());
@@ -68,7 +74,8 @@ final class HistoryDigester implements HistoryListener {
     @Override
     public void onRequest(int session, RequestDecoder request, Attributes attributes, long timeNs) {
         requestCount++;
-        getCancelChecker(session).addRequest(requests.addRequest(session, request, attributes));
+        getCancelChecker(session)
+                .addRequest(requests.addRequest(session, request, attributes, cancelWaits.computeSendTimeNs(timeNs)));
     }
 
     @Override
@@ -104,10 +111,15 @@ final class HistoryDigester implements HistoryListener {
             return;
         }
         SentRequest request = null;
-        if (report.requestId() != 0
-                && receivingSession == report.session()
-                && (!stream.predatesLatestLogin(report) || requests.hasRequest(report))) {
-            request = requests.checkAnswer(report, fixSessions.containsKey(report.session()));
+        if (report.requestId() != 0 && receivingSession == report.session()) {
+            if (!stream.predatesLatestLogin(report) || requests.hasRequest(report)) {
+                request = requests.checkAnswer(report, fixSession != null);
+            } else if (stream.isPresumedDeferred(report) && requests.isForUnsentRequest(report)) {
+                presumedDeferredAnswers.add(ReportId.of(report));
+            }
+        }
+        if (request != null) {
+            cancelWaits.checkAnswer(request, report.partition(), fixSession != null, timeNs);
         }
         if (receivingSession == report.session()) {
             getCancelChecker(receivingSession).checkReport(report, request);

@@ -5,6 +5,8 @@ import com.wakefield.wex.checker.digest.Findings;
 import com.wakefield.wex.checker.digest.HistoryDigest;
 import com.wakefield.wex.checker.digest.JournalDigest;
 import com.wakefield.wex.checker.digest.JournalDigest.EntrySample;
+import com.wakefield.wex.checker.digest.Promise;
+import com.wakefield.wex.checker.digest.ReportId;
 import com.wakefield.wex.checker.digest.StreamDigest;
 import com.wakefield.wex.checker.digest.StreamDigest.StreamId;
 import com.wakefield.wex.checker.feed.FeedVerifier;
@@ -36,11 +38,13 @@ import com.wakefield.wex.protocol.codec.VolatilityRulesInputDecoder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
@@ -62,6 +66,7 @@ final class JournalDigester {
     private final Executor executor;
     private final Map<Long, RecordedFeed> feedsBySymbol;
     private final Map<StreamId, List<Long>> requestedCheckpoints = new HashMap<>();
+    private final Set<ReportId> presumedDeferredAnswers = new HashSet<>();
     private final Findings findings = new Findings();
     private final Int2ObjectHashMap<Session> sessions = new Int2ObjectHashMap<>();
     private final Long2ObjectHashMap<FeedVerifier> feeds = new Long2ObjectHashMap<>();
@@ -80,6 +85,7 @@ final class JournalDigester {
                 .collect(Collectors.groupingBy(JournalScan::getLastEntry, LinkedHashMap::new, Collectors.toList()));
         this.histories = histories;
         this.executor = executor;
+        histories.forEach(history -> presumedDeferredAnswers.addAll(history.presumedDeferredAnswers()));
         Map<Long, List<FeedDigest>> feedDigests = RecordedFeed.groupBySymbol(histories);
         feedDigests.keySet().retainAll(finishedScan.getListedSymbols());
         this.feedsBySymbol = Futures.mapInParallel(
@@ -226,6 +232,14 @@ final class JournalDigester {
     }
 
     private void onReport(ReportDecoder report) {
+        if (!presumedDeferredAnswers.isEmpty()
+                && presumedDeferredAnswers.contains(ReportId.of(report))
+                && exchange.findDeferredCancel() == null) {
+            findings.addViolation(
+                    Promise.REQUEST_INTEGRITY,
+                    "request " + report.requestId() + " of session " + report.session() + " was answered with "
+                            + report.reportType() + " but never sent, and no auction had deferred it");
+        }
         Session session = getSession(report.session());
         StreamHasher fixHasher = StreamHasher.isEvent(report) ? session.fixHasher : null;
         if (fixHasher != null) {

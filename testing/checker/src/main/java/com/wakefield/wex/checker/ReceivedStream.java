@@ -43,6 +43,12 @@ final class ReceivedStream {
         return latestLogin.followsRequestOf(answer);
     }
 
+    /** Returns whether {@code answer} predates the latest login only if an auction deferred it. */
+    boolean isPresumedDeferred(ReportDecoder answer) {
+        return answer.reportSequence() > latestLogin.lastReportSequence()
+                && latestLogin.mayAnswerDeferredCancel(answer);
+    }
+
     /** Records the ID of the request that the next report answers, and returns false if it has decreased. */
     boolean tryAdvanceRequestId(long requestId) {
         boolean isInOrder = requestId >= lastRequestId;

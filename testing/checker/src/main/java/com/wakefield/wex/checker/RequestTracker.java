@@ -40,9 +40,9 @@ final class RequestTracker {
         getRequests(session).partitions.add(partition);
     }
 
-    SentRequest addRequest(int session, RequestDecoder request, Attributes attributes) {
+    SentRequest addRequest(int session, RequestDecoder request, Attributes attributes, long sendTimeNs) {
         SessionRequests requests = getRequests(session);
-        SentRequest sent = new SentRequest(session, request, attributes, requests.partitions.size());
+        SentRequest sent = new SentRequest(session, request, attributes, requests.partitions.size(), sendTimeNs);
         requests.lowestRequestId = Math.min(requests.lowestRequestId, sent.requestId);
         requests.highestRequestId = sent.requestId;
         requests.byRequestId.put(sent.requestId, sent);
@@ -59,13 +59,19 @@ final class RequestTracker {
         return getRequests(answer.session()).byRequestId.containsKey(answer.requestId());
     }
 
+    /** Returns whether {@code answer} has a request ID outside the range that its session has sent. */
+    boolean isForUnsentRequest(ReportDecoder answer) {
+        SessionRequests requests = getRequests(answer.session());
+        return answer.requestId() < requests.lowestRequestId || answer.requestId() > requests.highestRequestId;
+    }
+
     /** Checks {@code answer} against its request, and returns that request if it is still known. */
     @Nullable
     SentRequest checkAnswer(ReportDecoder answer, boolean overFix) {
         SessionRequests requests = getRequests(answer.session());
         SentRequest sent = requests.byRequestId.get(answer.requestId());
         if (sent == null) {
-            checkAnswerWithoutRequest(requests, answer);
+            checkAnswerWithoutRequest(answer);
             return null;
         }
         ReportType type = answer.reportType();
@@ -116,10 +122,10 @@ final class RequestTracker {
         }
     }
 
-    private void checkAnswerWithoutRequest(SessionRequests requests, ReportDecoder answer) {
+    private void checkAnswerWithoutRequest(ReportDecoder answer) {
         String description = "request " + answer.requestId() + " of session " + answer.session() + " was answered with "
                 + answer.reportType();
-        if (answer.requestId() < requests.lowestRequestId || answer.requestId() > requests.highestRequestId) {
+        if (isForUnsentRequest(answer)) {
             findings.addViolation(Promise.REQUEST_INTEGRITY, description + " but never sent");
         } else if (isEffectOfOrderId(answer.reportType()) || answer.reportType() == ReportType.BUSY) {
             findings.addViolation(Promise.FINAL_REFUSAL, description + " after it had a final answer");

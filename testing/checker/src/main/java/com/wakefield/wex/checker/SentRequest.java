@@ -18,6 +18,7 @@ final class SentRequest {
     final long symbol;
     final long hash;
     final long termsHash;
+    final long sendTimeNs;
 
     /** The new order ID, or the target of a cancel. */
     final long orderId;
@@ -27,6 +28,8 @@ final class SentRequest {
 
     /** Whether its outcome is known. {@code UNAVAILABLE} is an answer that leaves the outcome open. */
     boolean settled;
+
+    boolean hasSequencedAnswer;
 
     /** The first request with this order ID. It holds the next two fields for all the application's retries. */
     SentRequest firstCopy = this;
@@ -40,7 +43,8 @@ final class SentRequest {
     private final long attributesHash;
     private final @Nullable IntHashSet answeredPartitions;
 
-    SentRequest(int session, RequestDecoder request, Attributes attributes, int partitionCount) {
+    SentRequest(int session, RequestDecoder request, Attributes attributes, int partitionCount, long sendTimeNs) {
+        this.sendTimeNs = sendTimeNs;
         this.session = session;
         this.requestId = request.requestId();
         this.action = request.action();

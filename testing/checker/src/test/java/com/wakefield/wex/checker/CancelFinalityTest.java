@@ -8,13 +8,17 @@ import static com.wakefield.wex.checker.ScriptedRun.PRICE;
 import static com.wakefield.wex.checker.ScriptedRun.SELLER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.checker.ScriptedRun.Report;
 import com.wakefield.wex.checker.ScriptedRun.Request;
 import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.codec.Liquidity;
+import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,6 +80,27 @@ class CancelFinalityTest {
         tradeDuringMassCancel(brokenRun, namesSymbol ? ACME : Symbols.ALL);
 
         assertViolates(brokenRun.checkWithoutJournals(), Promise.CANCEL_FINALITY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shouldAllowAnAuctionsFillOnlyBeforeTheMassCancelsAnswer(boolean followsAnswer) {
+        run.processRequest(run.sendOrder(BUYER, 1, 100));
+        List<Report> reports = run.journalRequest(sendMassCancel(run, 2, Symbols.ALL));
+        Report fill = reports.get(0);
+        Report answer = reports.get(1);
+        fill.getEncoder().reportType(ReportType.FILLED).reason(Reason.NONE).liquidity(Liquidity.AUCTION);
+        if (followsAnswer) {
+            long fillSequence = fill.getDecoder().reportSequence();
+            fill.getEncoder().reportSequence(fillSequence + 1);
+            answer.getEncoder().reportSequence(fillSequence);
+        }
+
+        (followsAnswer ? List.of(answer, fill) : reports).forEach(run::deliverReport);
+
+        assertThat(run.checkWithoutJournals().violations())
+                .filteredOn(violations -> violations.promise() == Promise.CANCEL_FINALITY)
+                .hasSize(followsAnswer ? 1 : 0);
     }
 
     @Test

@@ -371,6 +371,25 @@ class FeedPromisesTest {
         assertVerdict(isLate, Promise.FEED_CATCH_UP);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1000,false", "1001,true"})
+    void shouldNotCallACatchUpCleanThatWasUnreadForOverASecond(long unreadMs, boolean isUnproved) {
+        writer.recordLoadEased(10 * MILLISECOND_NS);
+        writer.recordRecorderPaused(unreadMs * MILLISECOND_NS, (100 + unreadMs) * MILLISECOND_NS);
+        receiveBook(3, digestAfterTrade, 101 + unreadMs);
+
+        assertVerdict(isUnproved, Promise.FEED_CATCH_UP);
+    }
+
+    @Test
+    void shouldNotCallACatchUpCleanThatBeganInALongUnreadPeriod() {
+        writer.recordRecorderPaused(2_995 * MILLISECOND_NS, 3_000 * MILLISECOND_NS);
+        writer.recordLoadEased(10 * MILLISECOND_NS);
+        receiveBook(3, digestAfterTrade, 3_001);
+
+        assertVerdict(true, Promise.FEED_CATCH_UP);
+    }
+
     @Test
     void shouldNotExcuseALateBookByUnreadTimeAfterItsDeadline() {
         writer.recordLoadEased(10 * MILLISECOND_NS);
@@ -381,7 +400,7 @@ class FeedPromisesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"900,false", "900,true", "3000,false", "3000,true"})
+    @CsvSource({"900,false", "900,true", "1010,false", "1010,true"})
     void shouldStartTheSecondWhenTheThreadReadsIfLoadEasedBefore(long pauseEndMs, boolean isLate) {
         writer.recordRecorderPaused((pauseEndMs - 5) * MILLISECOND_NS, pauseEndMs * MILLISECOND_NS);
         writer.recordLoadEased(10 * MILLISECOND_NS);

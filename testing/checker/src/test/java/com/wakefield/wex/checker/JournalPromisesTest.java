@@ -11,7 +11,9 @@ import com.wakefield.wex.checker.ScriptedRun.Request;
 import com.wakefield.wex.checker.digest.Digest;
 import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.protocol.Recoveries;
+import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.RequestEncoder;
 import com.wakefield.wex.protocol.control.ControlInputs;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +42,24 @@ class JournalPromisesTest {
     @Test
     void shouldCatchAnAcknowledgementFromOneCopy() {
         assertViolates(checkJournals(List.of(lagging, saved, lagging)), Promise.DURABILITY);
+    }
+
+    @Test
+    void shouldCatchAnInventedCancelOfAnEarlierLoginsOrder() {
+        run.startHistory();
+        Request invented = new Request(BUYER, new UnsafeBuffer(new byte[RequestEncoder.ENCODED_LENGTH]));
+        invented.getEncoder()
+                .requestId(99)
+                .action(Action.CANCEL)
+                .symbol(ScriptedRun.ACME)
+                .firstOrderId(1);
+
+        run.processRequest(invented);
+
+        assertViolates(run.checkWithJournals(), Promise.REQUEST_INTEGRITY);
+        assertThat(run.checkWithoutJournals().toString())
+                .containsPattern("Not checked: answers to cancels .*: 1")
+                .contains("Safety: clean, but durability is unchecked");
     }
 
     @Test

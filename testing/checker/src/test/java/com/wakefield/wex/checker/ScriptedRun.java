@@ -54,6 +54,7 @@ final class ScriptedRun {
     private final List<Input> inputs = new ArrayList<>();
     private final List<Report> undelivered = new ArrayList<>();
     private final Map<Integer, Long> lastReportSequences = new HashMap<>();
+    private final Map<Integer, Long> highestOrderIds = new HashMap<>();
     private final ReferenceExchange exchange = new ReferenceExchange(this::onReport);
     private long lastRequestId;
     private long nowNs;
@@ -105,6 +106,7 @@ final class ScriptedRun {
         stream.session(session)
                 .partition(partition)
                 .lastReportSequence(lastSequence)
+                .highestOrderId(highestOrderIds.getOrDefault(session, 0L))
                 .nextReportSequence(lastSequence + 1);
         getWriter().recordStreamOpened(session, frame.decode(new StreamOpenedDecoder()), nowNs);
     }
@@ -284,6 +286,9 @@ final class ScriptedRun {
         undelivered.add(
                 new Report(new UnsafeBuffer(Arrays.copyOf(Reports.copyFrame(report), Reports.MAX_FRAME_LENGTH))));
         lastReportSequences.put(report.session(), report.reportSequence());
+        if (report.reportType() == ReportType.ACCEPTED) {
+            highestOrderIds.merge(report.session(), report.orderId(), Math::max);
+        }
     }
 
     record Input(long epoch, long timestampNs, UnsafeBuffer frame) {

@@ -64,7 +64,7 @@ class SequencingDelayTest {
         assertThat(run.checkWithJournals().toString().lines())
                 .endsWith(
                         "Safety: clean",
-                        "Timing: FAILED, 1 of 4 promises violated",
+                        "Timing: FAILED, 1 of 5 promises violated",
                         "Result: FAILED, 1 of " + Promise.values().length + " promises violated");
     }
 

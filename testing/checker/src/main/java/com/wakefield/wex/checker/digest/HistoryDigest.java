@@ -7,6 +7,8 @@ import java.util.List;
  *
  * @param id distinguishes histories with equal names from different hosts
  * @param pausedNs the total time for which the thread of its subscribers left sockets unread
+ * @param unexplainedCancelWaitCount the cancels that waited past their limit while their partition may have been down
+ * @param presumedDeferredAnswers answers to cancels that it did not send, which an auction must have deferred
  */
 public record HistoryDigest(
         String name,
@@ -15,7 +17,9 @@ public record HistoryDigest(
         long reportCount,
         long bookCount,
         long pausedNs,
+        long unexplainedCancelWaitCount,
         OrderTiming orderTiming,
+        List<ReportId> presumedDeferredAnswers,
         List<StreamDigest> streams,
         List<FeedDigest> feeds,
         List<Violations> violations) {}

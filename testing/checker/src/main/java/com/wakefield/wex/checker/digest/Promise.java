@@ -18,6 +18,7 @@ public enum Promise {
     QUEUE_LIMIT("no order is queued for more than 5 ms"),
     DEADLINE("no order takes effect after its deadline"),
     CANCEL_ADMISSION("no cancel is refused"),
+    CANCEL_WAIT("no cancel waits for more than 5 s while its partition is up"),
     CANCEL_FINALITY("no order takes effect or trades after its cancel"),
     ANSWERS("every request is answered");
 
@@ -29,7 +30,11 @@ public enum Promise {
 
     /** Returns whether the promise limits a time. The others concern safety. */
     public boolean isTiming() {
-        return this == FEED_CATCH_UP || this == FEED_STALE_MARK || this == QUEUE_LIMIT || this == DEADLINE;
+        return this == FEED_CATCH_UP
+                || this == FEED_STALE_MARK
+                || this == QUEUE_LIMIT
+                || this == DEADLINE
+                || this == CANCEL_WAIT;
     }
 
     public String getStatement() {

@@ -169,18 +169,32 @@ public final class FeedDigester implements HistoryListener {
     private void addDeadline(Subscriber subscriber, long startNs) {
         long unreadSinceStartNs = startNs < unreadEndNs ? unreadEndNs - Math.max(startNs, unreadStartNs) : 0;
         long deadlineNs = startNs + CATCH_UP_LIMIT_NS + subscriber.allowanceNs + unreadSinceStartNs;
-        deadlines.add(new Deadline(subscriber, subscriber.stopCount, startNs, deadlineNs, unreadNs));
+        queueDeadline(new Deadline(subscriber, subscriber.stopCount, startNs, deadlineNs, unreadNs), startNs);
     }
 
     private void expireDeadlines(long timeNs) {
         while (!deadlines.isEmpty() && deadlines.element().deadlineNs() < timeNs) {
             Deadline deadline = deadlines.remove();
             if (deadline.unreadNs() < unreadNs) {
-                deadlines.add(deadline.postpone(unreadNs));
+                queueDeadline(deadline.postpone(unreadNs), deadline.deadlineNs());
             } else if (deadline.stopCount() == deadline.subscriber().stopCount) {
                 deadline.subscriber().recordCatchUps(deadline.startNs(), deadline.deadlineNs() - deadline.startNs());
             }
         }
+    }
+
+    /** A limit that unread time has more than doubled no longer shows whether the feed was in time. */
+    private void queueDeadline(Deadline deadline, long previousDeadlineNs) {
+        long latestNs = deadline.startNs() + 2 * CATCH_UP_LIMIT_NS + deadline.subscriber().allowanceNs;
+        if (previousDeadlineNs <= latestNs
+                && deadline.deadlineNs() > latestNs
+                && deadline.stopCount() == deadline.subscriber().stopCount) {
+            findings.addViolation(
+                    Promise.FEED_CATCH_UP,
+                    "the catch-up of subscriber " + deadline.subscriber().id
+                            + " is not shown: its own thread left sockets unread for over a second of it");
+        }
+        deadlines.add(deadline);
     }
 
     private Subscriber getSubscriber(int subscriber) {

@@ -8,6 +8,7 @@ import com.wakefield.wex.checker.digest.JournalDigest;
 import com.wakefield.wex.checker.digest.OrderTiming;
 import com.wakefield.wex.checker.digest.OrderTiming.LateOrder;
 import com.wakefield.wex.checker.digest.OrderTiming.OffsetSample;
+import com.wakefield.wex.checker.digest.ReportId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,7 +23,19 @@ class DigestFileTest {
         OrderTiming timing =
                 new OrderTiming(5, List.of(new LateOrder("request 6", 7, 8, 9, 10, sample)), List.of(sample));
         Digest expected = new Digest(
-                List.of(new HistoryDigest("history", 1, 2, 3, 4, 5, timing, List.of(), List.of(), List.of())),
+                List.of(new HistoryDigest(
+                        "history",
+                        1,
+                        2,
+                        3,
+                        4,
+                        5,
+                        6,
+                        timing,
+                        List.of(new ReportId(1, 2, 3)),
+                        List.of(),
+                        List.of(),
+                        List.of())),
                 List.of(new JournalDigest(
                         "replica", 1, null, List.of(), List.of(11L), List.of(), Map.of(), 0, List.of())));
         Path file = directory.resolve("digest");
