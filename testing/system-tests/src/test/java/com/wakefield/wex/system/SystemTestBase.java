@@ -5,12 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.wakefield.wex.checker.history.HistoryFile;
+import com.wakefield.wex.checker.history.HistoryListener;
+import com.wakefield.wex.checker.history.HistoryReader;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.text.TextFiles;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -155,6 +161,33 @@ public abstract class SystemTestBase {
         WexProcess load = startWex("load --no-warm-up --output " + outputDirectory + " " + options);
         load.waitWhileRunning(() -> Files.exists(workingDirectory.resolve(outputDirectory + "/run.json")));
         return load;
+    }
+
+    /** Passes every record that a finished load wrote to {@code outputDirectory} to {@code listener}. */
+    public void readHistories(String outputDirectory, HistoryListener listener) throws IOException {
+        for (HistoryFile history : HistoryFile.findAll(workingDirectory.resolve(outputDirectory))) {
+            try (HistoryReader reader = history.openReader()) {
+                while (reader.readNext()) {
+                    reader.dispatchRecord(listener);
+                }
+            }
+        }
+    }
+
+    public static String fetchMetrics(String httpEndpoint) throws IOException {
+        try (InputStream page =
+                URI.create("http://" + httpEndpoint + "/metrics").toURL().openStream()) {
+            return new String(page.readAllBytes(), StandardCharsets.UTF_8);
+        }
+    }
+
+    /** Returns the sum of the series of the metric {@code name} in {@code metricsPage}. */
+    public static double sumMetric(String metricsPage, String name) {
+        return metricsPage
+                .lines()
+                .filter(line -> line.startsWith(name + "{"))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+                .sum();
     }
 
     /** Copies the files of D that another machine needs. */

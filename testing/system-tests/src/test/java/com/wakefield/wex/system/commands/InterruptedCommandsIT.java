@@ -22,6 +22,7 @@ import com.wakefield.wex.partition.MarketOperations;
 import com.wakefield.wex.protocol.control.ReservedCommandIds;
 import com.wakefield.wex.server.MaintenanceOperations;
 import com.wakefield.wex.system.NodeLogs;
+import com.wakefield.wex.system.Sockets;
 import com.wakefield.wex.system.SystemTestBase;
 import com.wakefield.wex.system.WexProcess;
 import java.io.IOException;
@@ -238,6 +239,7 @@ class InterruptedCommandsIT extends SystemTestBase {
 
         sendSignal("STOP", slowNodes);
         WexProcess open = startAdmin("open --timeout 300");
+        open.waitWhileRunning(() -> slowNodes.stream().anyMatch(node -> Sockets.isConnectedToAdmin(open, node)));
         Thread.sleep(5_000);
         sendSignal("CONT", slowNodes);
 

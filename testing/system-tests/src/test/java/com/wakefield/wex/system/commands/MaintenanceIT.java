@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.wakefield.wex.system.SystemTestBase;
 import com.wakefield.wex.system.WexProcess;
+import java.io.IOException;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -22,14 +23,19 @@ class MaintenanceIT extends SystemTestBase {
     }
 
     @Test
-    void shouldLoseNothingThroughAHandoverADrainAndARollingRestartUnderLoad() {
+    void shouldLoseNothingThroughAHandoverADrainAndARollingRestartUnderLoad() throws IOException {
         List<Long> pids = findPids();
-        String primary = waitForPrimary().get("name").asText();
         WexProcess load = startLoad();
+        double epoch = readEpoch(waitForPrimary());
 
-        runWex("admin handover --dir D --partition 0");
-        String newPrimary = waitForPrimary().get("name").asText();
-        assertThat(newPrimary).isNotEqualTo(primary);
+        // A slow host causes handovers of its own, so the first primary may have its role again.
+        assertThat(startWex("admin handover --dir D --partition 0")
+                        .expectSuccess()
+                        .readErrors())
+                .containsPattern("replica-0-\\d has handed over");
+        JsonNode successor = waitForPrimary();
+        String newPrimary = successor.get("name").asText();
+        assertThat(readEpoch(successor)).isGreaterThan(epoch);
         runWex("admin drain --dir D gateway-0 relay-1-0");
         startWex("admin drain --dir D gateway-1").expectFailure("no other node is ready to take over");
         runWex("admin restart --dir D gateway-0 relay-1-0 " + newPrimary);
@@ -78,6 +84,10 @@ class MaintenanceIT extends SystemTestBase {
         killNodes(findNodes(hasField("name", "replica-0-0")));
         startWex("admin restart --dir D --timeout 1 replica-0-1")
                 .expectFailure("replica-0-0", "a restart of replica-0-1 would stop trading");
+    }
+
+    private static double readEpoch(JsonNode replica) throws IOException {
+        return sumMetric(fetchMetrics(replica.get("endpoints").get("http").asText()), "wex_epoch");
     }
 
     private WexProcess startLoad() {

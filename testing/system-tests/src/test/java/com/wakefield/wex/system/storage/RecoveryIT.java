@@ -3,11 +3,19 @@ package com.wakefield.wex.system.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.wakefield.wex.checker.history.HistoryListener;
 import com.wakefield.wex.config.text.TextFiles;
+import com.wakefield.wex.protocol.attribute.Attributes;
+import com.wakefield.wex.protocol.codec.RequestDecoder;
+import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
 import com.wakefield.wex.system.SystemTestBase;
 import com.wakefield.wex.system.WexProcess;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -18,10 +26,11 @@ class RecoveryIT extends SystemTestBase {
     }
 
     @Test
-    void shouldLoseNothingWhenAPrimaryAndAGatewayAreKilledUnderLoad() {
+    void shouldLoseNothingWhenAPrimaryAndAGatewayAreKilledUnderLoad() throws IOException {
+        JsonNode gateway = findNodes(hasField("name", "gateway-0")).get(0);
         WexProcess load = startLoad("O", "--dir D --profile steady --rate 4000 --seconds 12");
 
-        killNodes(List.of(findNodes(hasField("name", "gateway-0")).get(0), waitForPrimary()));
+        killNodes(List.of(gateway, waitForPrimary()));
         List<Long> remainingPids = findPids();
         runWex("cluster start --dir D");
         load.expectSuccess();
@@ -30,8 +39,31 @@ class RecoveryIT extends SystemTestBase {
         assertThat(findPids()).hasSize(5).containsAll(remainingPids);
         JsonNode summary = parseJson(TextFiles.read(workingDirectory.resolve("O/summary.json")));
         assertThat(summary.get("fills").asLong()).isPositive();
+        assertThat(listInterruptedSessions())
+                .as("the sessions that lost their gateway during the load")
+                .isNotEmpty();
         assertThat(summary.get("unanswered").asLong()).isZero();
         assertThat(runWex("check O --dir D")).contains("against 3 journals", "Result: clean");
+    }
+
+    /** Returns the sessions that sent a request after a login other than their first. */
+    private Set<Integer> listInterruptedSessions() throws IOException {
+        Map<Integer, Integer> loginCounts = new HashMap<>();
+        Set<Integer> sessions = new HashSet<>();
+        readHistories("O", new HistoryListener() {
+            @Override
+            public void onStreamOpened(int session, StreamOpenedDecoder stream, long timeNs) {
+                loginCounts.merge(session, 1, Integer::sum);
+            }
+
+            @Override
+            public void onRequest(int session, RequestDecoder request, Attributes attributes, long timeNs) {
+                if (loginCounts.getOrDefault(session, 0) > 1) {
+                    sessions.add(session);
+                }
+            }
+        });
+        return sessions;
     }
 
     @Test

@@ -1,6 +1,5 @@
 package com.wakefield.wex.system.storage;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,10 +18,7 @@ import com.wakefield.wex.launcher.Launcher;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.system.QuickFixMember;
 import com.wakefield.wex.system.WexProcess;
-import com.wakefield.wex.transport.Endpoint;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -322,19 +318,15 @@ class StandbyIT extends DisasterTestBase {
     }
 
     private double readGauge(String directory, NodeKind kind, String name) throws IOException {
-        return fetchMetrics(directory, kind)
-                .lines()
-                .filter(line -> line.startsWith(name + "{"))
-                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
-                .sum();
+        return sumMetric(fetchMetrics(directory, kind), name);
     }
 
     /** Returns the metrics of the first node of {@code kind}. */
     private String fetchMetrics(String directory, NodeKind kind) throws IOException {
-        Endpoint endpoint = loadConfig(directory).getNodes(kind).get(0).getEndpoint(Service.HTTP);
-        try (InputStream page =
-                URI.create("http://" + endpoint + "/metrics").toURL().openStream()) {
-            return new String(page.readAllBytes(), UTF_8);
-        }
+        return fetchMetrics(loadConfig(directory)
+                .getNodes(kind)
+                .get(0)
+                .getEndpoint(Service.HTTP)
+                .toString());
     }
 }

@@ -3,9 +3,7 @@ package com.wakefield.wex.system.tools;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.wakefield.wex.checker.history.HistoryFile;
 import com.wakefield.wex.checker.history.HistoryListener;
-import com.wakefield.wex.checker.history.HistoryReader;
 import com.wakefield.wex.system.SystemTestBase;
 import java.io.IOException;
 import java.util.LongSummaryStatistics;
@@ -25,13 +23,7 @@ class CheckAllowanceIT extends SystemTestBase {
                 allowancesNs.accept(maxDelayNs);
             }
         };
-        for (HistoryFile history : HistoryFile.findAll(workingDirectory.resolve("O"))) {
-            try (HistoryReader reader = history.openReader()) {
-                while (reader.readNext()) {
-                    reader.dispatchRecord(listener);
-                }
-            }
-        }
+        readHistories("O", listener);
 
         assertThat(allowancesNs.getCount()).isPositive();
         // The 5 ms, plus the round trip on loopback.
