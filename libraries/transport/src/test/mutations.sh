@@ -12,8 +12,11 @@ test=testsupport.HandshakeTest#shouldRefuseANodeOfAnotherDayOrReplicaSetByName \
 # Overload
 test=gateway.forwarding.DeadlineTest#shouldRefuseNothingWhileAMachineIsStoppedHalfOfTheTime \
   define_mutation count-a-pause-as-waiting RunningClock \
-  'if (nowNs > pauseStartNs)' \
+  'if (stepNs > Math.max(MAX_STEP_NS, workNs))' \
   'if (nowNs < 0)'
+test=gateway.forwarding.DeadlineTest#shouldCountOneLongStepOfWorkAsWaiting \
+  define_mutation take-long-work-for-a-pause RunningClock \
+  'long workNs = Math.max(0, cpuNs - countedCpuNs);' 'long workNs = 0;'
 test=gateway.forwarding.DeadlineTest#shouldLetOnlyTheFirstOrdersOfAStallOfBothBackupsWaitItOut \
   define_mutation forward-into-a-stall QueueDelayController \
   'return getOldestAgeNs(nowNs) - pathDelayNs > MAX_QUEUED_NS;' 'return false;'

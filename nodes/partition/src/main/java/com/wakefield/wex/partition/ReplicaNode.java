@@ -72,7 +72,11 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
                 () -> new PartitionState(matcherExecutor),
                 new Listener());
         this.orderLimits = new OrderLimits(loop, config.settings().transitAllowanceMs());
-        BacklogMonitor backlog = new BacklogMonitor(loop, replica, orderLimits);
+        BacklogMonitor backlog = new BacklogMonitor(
+                loop,
+                replica,
+                orderLimits,
+                () -> replica.getStateMachine().getPipeline().getMatcherCpuTimeNs(loop.getClock()));
         this.sequencer = new Sequencer(loop, replica, config, partition, new InputBatch(orderLimits, backlog));
         this.commandService = new CommandService(loop, disk, replica, sequencer, config, partition);
         this.marketMonitor = new MarketMonitor(loop, replica);

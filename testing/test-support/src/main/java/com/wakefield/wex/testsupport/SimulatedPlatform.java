@@ -36,6 +36,12 @@ final class SimulatedPlatform implements Platform, Clock {
         return process.getHost().getWallClockNs() + process.getCpuTimeNs();
     }
 
+    /** Only the event loop's CPU time is simulated. */
+    @Override
+    public long getCpuTimeNs(Thread thread) {
+        return process.getLoopCpuTimeNs();
+    }
+
     @Override
     public void sleepUntil(long deadlineNs) {
         if (simulation.getCurrentProcess() == process) {

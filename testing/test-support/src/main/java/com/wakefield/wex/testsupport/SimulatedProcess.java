@@ -46,6 +46,7 @@ public final class SimulatedProcess {
     private long readCostNsPerByte;
     private long socketCallCostNs;
     private long cpuTimeNs;
+    private long loopCpuTimeNs;
     private boolean delaysWrites;
     private int systemCallsUntilCrash;
     private int lastWorkCount;
@@ -159,6 +160,12 @@ public final class SimulatedProcess {
 
     /** Makes the code that is running take {@code durationNs} longer. */
     public void chargeCpuTime(long durationNs) {
+        loopCpuTimeNs += inIteration ? durationNs : 0;
+        preemptThread(durationNs);
+    }
+
+    /** Makes the code that is running take {@code durationNs} longer, in which its thread uses no CPU time. */
+    public void preemptThread(long durationNs) {
         cpuTimeNs += durationNs;
         blockThread(durationNs);
     }
@@ -212,6 +219,10 @@ public final class SimulatedProcess {
     /** Returns the CPU time of the running iteration, by which the process's clock is ahead of the simulation's. */
     long getCpuTimeNs() {
         return cpuTimeNs;
+    }
+
+    long getLoopCpuTimeNs() {
+        return loopCpuTimeNs;
     }
 
     long getWriteDelayNs() {

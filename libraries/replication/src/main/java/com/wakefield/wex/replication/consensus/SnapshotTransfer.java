@@ -79,11 +79,7 @@ final class SnapshotTransfer<S extends StateMachine> {
      */
     void poll() {
         Download current = download;
-        if (current == null || current.started) {
-            return;
-        }
-        if (!storage.isIdle()) {
-            storage.getOutputLog().requestWrite();
+        if (current == null || current.started || !storage.isIdle()) {
             return;
         }
         current.started = true;

@@ -14,8 +14,6 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
 import com.wakefield.wex.transport.node.BackgroundFailures;
 import com.wakefield.wex.transport.node.BackgroundFailures.Job;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,10 +32,7 @@ public final class Snapshotter<S extends StateMachine> {
     private final Journal journal;
     private final OutputLog outputLog;
     private final long intervalBytes;
-
-    /** One for each interval whose output has yet to be written, oldest first. */
-    private final Deque<Target> targets = new ArrayDeque<>();
-
+    private @Nullable Target target;
     private long newestPosition;
     private long nextStartNs;
     private volatile boolean stopped;
@@ -97,31 +92,20 @@ public final class Snapshotter<S extends StateMachine> {
         if (stopped) {
             return;
         }
-        boolean mayStart = nowNs >= nextStartNs;
-        long previousPosition =
-                targets.isEmpty() ? newestPosition : targets.getLast().position();
-        if ((mayStart || !targets.isEmpty()) && applier.getPosition() - previousPosition >= intervalBytes) {
-            targets.add(new Target(
+        if (target == null && nowNs >= nextStartNs && applier.getPosition() - newestPosition >= intervalBytes) {
+            target = new Target(
                     applier.getPosition(),
                     outputLog.getEndPosition(),
-                    applier.getStateMachine().getStateHash()));
+                    applier.getStateMachine().getStateHash());
         }
-        Target dueTarget = mayStart ? removeStoredTargets(syncedPosition) : null;
-        if (dueTarget != null) {
+        if (target != null
+                && syncedPosition >= target.position()
+                && outputLog.getWrittenPosition() >= target.outputPosition()) {
+            Target dueTarget = target;
+            target = null;
             nextStartNs = Long.MAX_VALUE;
             outputLog.syncInBackground(() -> start(dueTarget));
         }
-    }
-
-    /** Removes the targets that both logs have stored, and returns the newest of them. */
-    private @Nullable Target removeStoredTargets(long syncedPosition) {
-        Target target = null;
-        while (!targets.isEmpty()
-                && syncedPosition >= targets.getFirst().position()
-                && outputLog.getWrittenPosition() >= targets.getFirst().outputPosition()) {
-            target = targets.removeFirst();
-        }
-        return target;
     }
 
     private void start(Target dueTarget) {

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.transport.Clock;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.concurrent.locks.LockSupport;
 import org.agrona.concurrent.EpochNanoClock;
 import org.agrona.concurrent.NanoClock;
@@ -18,6 +20,11 @@ public final class SystemClock implements Clock {
 
     private static final long MAX_READING_DURATION_NS = MICROSECONDS.toNanos(10);
     private static final int MAX_ATTEMPT_COUNT = 4;
+
+    /** Loading the bean takes 25 ms, which a client or a command does not need to spend. */
+    private static final class ThreadBeanHolder {
+        static final ThreadMXBean BEAN = ManagementFactory.getThreadMXBean();
+    }
 
     private final EpochNanoClock wallClock = new SystemEpochNanoClock();
     private volatile long wallClockOffsetNs;
@@ -36,6 +43,15 @@ public final class SystemClock implements Clock {
             offsetExpiryNs = nowNs + OFFSET_LIFETIME_NS;
         }
         return nowNs + wallClockOffsetNs;
+    }
+
+    @Override
+    public long getCpuTimeNs(Thread thread) {
+        // The first form allocates nothing.
+        long cpuNs = thread == Thread.currentThread()
+                ? ThreadBeanHolder.BEAN.getCurrentThreadCpuTime()
+                : ThreadBeanHolder.BEAN.getThreadCpuTime(thread.getId());
+        return Math.max(0, cpuNs);
     }
 
     @Override

@@ -26,10 +26,12 @@ public final class OrderLimits {
     private final long maxDelayNs;
     private final Map<RefusalCause, MutableLong> refusalCounts = new EnumMap<>(RefusalCause.class);
 
+    /** Also makes the running clock of {@code loop} count long steps of work, for which orders wait. */
     public OrderLimits(EventLoop loop, int transitAllowanceMs) {
         this.loop = loop;
         this.runningClock = loop.getRunningClock();
         this.maxDelayNs = MAX_QUEUED_NS + MILLISECONDS.toNanos(transitAllowanceMs);
+        runningClock.setCpuClock(() -> loop.getClock().getCpuTimeNs(Thread.currentThread()));
     }
 
     /** Returns the time from an order's arrival to its deadline. */

@@ -166,12 +166,26 @@ class DeadlineTest {
         exchange.runForMs(1);
 
         // Tasks run between an iteration's reads and its entry.
-        primary.execute(() -> primary.chargeCpuTime(MILLISECONDS.toNanos(pauseMs)));
+        primary.execute(() -> primary.preemptThread(MILLISECONDS.toNanos(pauseMs)));
         primary.resume();
 
         Answer answer = member.takeAnswers().get(0);
         assertThat(answer.type()).isEqualTo(expectedType);
         assertThat(answer.sequencingDelayNs()).isGreaterThan(MILLISECONDS.toNanos(pauseMs));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "GATEWAY, 4, ACCEPTED", "FORWARDER, 4, ACCEPTED", "PRIMARY, 4, ACCEPTED",
+        "GATEWAY, 6, BUSY", "FORWARDER, 6, BUSY", "PRIMARY, 6, BUSY"
+    })
+    void shouldCountOneLongStepOfWorkAsWaiting(Hop hop, int workMs, ReportType expectedType) {
+        SimulatedProcess process = routeThrough(hop);
+        process.execute(() -> process.chargeCpuTime(MILLISECONDS.toNanos(workMs)));
+
+        member.sendOrder();
+
+        assertThat(member.takeAnswers()).extracting(Answer::type).containsExactly(expectedType);
     }
 
     @Test

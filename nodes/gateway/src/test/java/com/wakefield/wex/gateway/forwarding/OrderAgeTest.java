@@ -173,7 +173,7 @@ class OrderAgeTest {
         AtomicBoolean hasPaused = new AtomicBoolean();
         gateway.getLoop().addAgent(nowNs -> {
             if (!hasPaused.getAndSet(true)) {
-                gateway.chargeCpuTime(MILLISECONDS.toNanos(15));
+                gateway.preemptThread(MILLISECONDS.toNanos(15));
             }
             return 0;
         });

@@ -7,6 +7,7 @@ import com.wakefield.wex.replication.consensus.Replica;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.timing.OrderLimits;
 import com.wakefield.wex.transport.timing.QueueDelayController;
+import java.util.function.LongSupplier;
 
 /**
  * Measures what lies behind the sequencer: the entries that are journaled and not yet matched. A primary admits no
@@ -21,7 +22,7 @@ public final class BacklogMonitor {
     private final Replica<?> replica;
     private final OrderLimits limits;
     private final QueueDelayController entries;
-    private final MatcherQueue matcherQueue = new MatcherQueue();
+    private final MatcherQueue matcherQueue;
     private long endPosition;
     private long matcherCaughtUpNs;
     private long pollNs;
@@ -29,7 +30,9 @@ public final class BacklogMonitor {
     private boolean isOverdue;
     private boolean isHolding;
 
-    public BacklogMonitor(EventLoop loop, Replica<?> replica, OrderLimits limits) {
+    /** {@code matcherCpuClock} gives the CPU time of the matcher's own thread, or 0 without one. */
+    public BacklogMonitor(EventLoop loop, Replica<?> replica, OrderLimits limits, LongSupplier matcherCpuClock) {
+        this.matcherQueue = new MatcherQueue(matcherCpuClock);
         this.limits = limits;
         this.loop = loop;
         this.replica = replica;

@@ -1,17 +1,21 @@
 package com.wakefield.wex.partition.admission;
 
 import com.wakefield.wex.transport.timing.RunningClock;
+import java.util.function.LongSupplier;
 import org.agrona.collections.LongArrayQueue;
 
 /**
  * The saved entries that wait for the matcher. Their ages are on the matcher's running clock: its thread can be paused
- * while the event loop runs, so of a time without progress only {@link RunningClock#MAX_STEP_NS} counts.
+ * while the event loop runs, so a time without progress counts for {@link RunningClock#MAX_STEP_NS}, and from then on
+ * only as far as that thread uses the CPU.
  */
 final class MatcherQueue {
     // One record per advance of the saved position.
     private final LongArrayQueue endPositions = new LongArrayQueue();
     private final LongArrayQueue savedTimesNs = new LongArrayQueue();
 
+    private final LongSupplier matcherCpuClock;
+    private long matcherCpuNs;
     private long savedPosition;
     private long appliedPosition;
     private long updateNs;
@@ -21,6 +25,10 @@ final class MatcherQueue {
     // When the queue last began.
     private long startNs;
     private long startPosition;
+
+    MatcherQueue(LongSupplier matcherCpuClock) {
+        this.matcherCpuClock = matcherCpuClock;
+    }
 
     void clear() {
         endPositions.clear();
@@ -36,7 +44,7 @@ final class MatcherQueue {
             matcherNowNs += elapsedNs;
             idleNs = 0;
         } else {
-            matcherNowNs += Math.max(0, Math.min(elapsedNs, RunningClock.MAX_STEP_NS - idleNs));
+            matcherNowNs += measureWorkNs(elapsedNs);
             idleNs += elapsedNs;
         }
         updateNs = runningNs;
@@ -71,5 +79,18 @@ final class MatcherQueue {
         return appliedPosition == startPosition
                 ? getAgeNs()
                 : (savedPosition - appliedPosition) * (matcherNowNs - startNs) / (appliedPosition - startPosition);
+    }
+
+    /**
+     * Returns the part of {@code elapsedNs} without progress that counts. The usual short time needs no system call.
+     */
+    private long measureWorkNs(long elapsedNs) {
+        long previousCpuNs = matcherCpuNs;
+        if (idleNs + elapsedNs > RunningClock.MAX_STEP_NS) {
+            matcherCpuNs = matcherCpuClock.getAsLong();
+        }
+        long workNs =
+                idleNs > RunningClock.MAX_STEP_NS ? matcherCpuNs - previousCpuNs : RunningClock.MAX_STEP_NS - idleNs;
+        return Math.max(0, Math.min(elapsedNs, workNs));
     }
 }

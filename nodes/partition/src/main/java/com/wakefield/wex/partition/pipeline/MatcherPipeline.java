@@ -12,6 +12,7 @@ import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.PackedOrdersInputDecoder;
 import com.wakefield.wex.protocol.codec.TimerInputDecoder;
 import com.wakefield.wex.replication.EntryPipeline;
+import com.wakefield.wex.transport.Clock;
 import com.wakefield.wex.transport.FatalException;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
@@ -39,7 +40,7 @@ public final class MatcherPipeline implements EntryPipeline, AutoCloseable {
     private final @Nullable Executor executor;
     private final MatchingEngine engine = MatchingEngine.createWithBatchListener(this::onBatch);
     private final PipelineSlot[] slots;
-    private final Runnable matchTask = this::matchAcceptedEntries;
+    private final Runnable matchTask = this::runMatchTask;
     private final ReportBatch batch = new ReportBatch();
     private final Frame input = new Frame();
 
@@ -47,6 +48,7 @@ public final class MatcherPipeline implements EntryPipeline, AutoCloseable {
     private volatile long matchedCount;
 
     private volatile @Nullable Throwable failure;
+    private volatile @Nullable Thread matcherThread;
     private long appliedCount;
     private @Nullable PipelineSlot matchingSlot;
     private int pendingLength;
@@ -72,6 +74,12 @@ public final class MatcherPipeline implements EntryPipeline, AutoCloseable {
     /** Returns {@link MatchingEngine#getPendingWork} as of the last applied entry. */
     public int getPendingWork() {
         return appliedCount == acceptedCount ? engine.getPendingWork() : pendingWork;
+    }
+
+    /** Returns the CPU time of the executor's thread on {@code clock}, or 0 before its first entry. */
+    public long getMatcherCpuTimeNs(Clock clock) {
+        Thread thread = matcherThread;
+        return thread == null ? 0 : clock.getCpuTimeNs(thread);
     }
 
     @Override
@@ -153,6 +161,13 @@ public final class MatcherPipeline implements EntryPipeline, AutoCloseable {
             }
         }
         return true;
+    }
+
+    private void runMatchTask() {
+        if (matcherThread == null) {
+            matcherThread = Thread.currentThread();
+        }
+        matchAcceptedEntries();
     }
 
     /** Leaves a failure for the event loop to throw, which polls while an entry is in the pipeline. */
