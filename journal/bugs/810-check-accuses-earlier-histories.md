@@ -1,6 +1,6 @@
 # Bug 810: `wex check` accuses a right history of the third release
 
-Status: open.
+Status: fixed.
 
 **Found by.** Independent model-run testing.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause.** The journal's side of the comparison includes attributes that such a history cannot hold, and the history's recorded limit lacks the cluster's transit allowance.
 
-**Fix.** None has been tried.
+**Fix.** A digest sums the reports' fixed fields and their attributes apart, and the attributes are compared only if both sides can hold them. So journals can still be digested without the histories. A history before format 5 gets the cluster's transit allowance.
 
-**Test.** None yet.
+**Test.** `EarlierHistoryTest`.
+
+**Cost.** Such a history does not say which release served it. So one that was recorded before the upgrade gets the allowance too; its own release's `wex check` still applies the 5 ms alone.

@@ -23,13 +23,21 @@ public final class Checker {
     /** Checks data that is all local. Without journals, the result says what could not be checked. */
     public static CheckResult check(
             List<? extends History> histories, List<ReplicaJournal> journals, Executor executor) {
-        return check(Digest.EMPTY, histories, journals, executor);
+        return check(Digest.EMPTY, histories, journals, 0, executor);
     }
 
-    /** Checks local data together with the digests in {@code remote}. */
+    /**
+     * Checks local data together with the digests in {@code remote}.
+     *
+     * @param transitAllowanceNs the cluster's, for histories of a format that does not record it
+     */
     public static CheckResult check(
-            Digest remote, List<? extends History> histories, List<ReplicaJournal> journals, Executor executor) {
-        Digest digest = remote.merge(computeDigest(remote, histories, journals, executor));
+            Digest remote,
+            List<? extends History> histories,
+            List<ReplicaJournal> journals,
+            long transitAllowanceNs,
+            Executor executor) {
+        Digest digest = remote.merge(computeDigest(remote, histories, journals, transitAllowanceNs, executor));
         Findings findings = new Findings();
         digest.histories().forEach(history -> findings.addViolations(history.violations()));
         findings.addOmission(
@@ -72,8 +80,13 @@ public final class Checker {
 
     /** Digests local data only. The journals' replays also check the feeds of the histories in {@code remote}. */
     public static Digest computeDigest(
-            Digest remote, List<? extends History> histories, List<ReplicaJournal> journals, Executor executor) {
-        List<HistoryDigest> historyDigests = Futures.mapInParallel(histories, HistoryDigester::computeDigest, executor);
+            Digest remote,
+            List<? extends History> histories,
+            List<ReplicaJournal> journals,
+            long transitAllowanceNs,
+            Executor executor) {
+        List<HistoryDigest> historyDigests = Futures.mapInParallel(
+                histories, history -> HistoryDigester.computeDigest(history, transitAllowanceNs), executor);
         List<HistoryDigest> allHistories =
                 remote.merge(new Digest(historyDigests, List.of())).histories();
         return new Digest(historyDigests, JournalDigester.computeDigests(journals, allHistories, executor));

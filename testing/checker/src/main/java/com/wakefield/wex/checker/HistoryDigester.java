@@ -38,10 +38,12 @@ final class HistoryDigester implements HistoryListener {
 
     private HistoryDigester() {}
 
-    static HistoryDigest computeDigest(History history) {
+    static HistoryDigest computeDigest(History history, long transitAllowanceNs) {
         HistoryDigester orders = new HistoryDigester();
         FeedDigester feeds = new FeedDigester(orders.findings);
-        SequencingDelayChecker delays = new SequencingDelayChecker(orders.findings);
+        boolean predatesAttributes = predatesAttributes(history);
+        SequencingDelayChecker delays =
+                new SequencingDelayChecker(orders.findings, predatesAttributes ? transitAllowanceNs : 0);
         long id = history.getName().hashCode();
         try (HistoryReader reader = history.openReader()) {
             while (reader.readNext()) {
@@ -54,7 +56,7 @@ final class HistoryDigester implements HistoryListener {
         orders.requests.checkAllAnswered();
         orders.fixSessions.values().forEach(FixSessionChecker::checkGapsFilled);
         List<StreamDigest> streamDigests = orders.streams.values().stream()
-                .flatMap(stream -> stream.buildDigests().stream())
+                .flatMap(stream -> stream.buildDigests(predatesAttributes).stream())
                 .toList();
         return new HistoryDigest(
                 history.getName(),
@@ -139,6 +141,12 @@ final class HistoryDigester implements HistoryListener {
             }
         }
         hasher.addReport(report);
+    }
+
+    private static boolean predatesAttributes(History history) {
+        try (HistoryReader reader = history.openReader()) {
+            return reader.readNext() && reader.predatesAttributes();
+        }
     }
 
     private void checkGatewayReport(ReportDecoder report) {

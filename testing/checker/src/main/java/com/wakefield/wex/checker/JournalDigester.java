@@ -168,7 +168,7 @@ final class JournalDigester {
     private List<StreamDigest> buildStreams() {
         return sessions.values().stream()
                 .flatMap(session -> Stream.concat(Stream.of(session.hasher), Stream.ofNullable(session.fixHasher)))
-                .map(StreamHasher::buildDigest)
+                .map(hasher -> hasher.buildDigest(false))
                 .toList();
     }
 

@@ -140,7 +140,7 @@ final class PartitionComparison {
     private record Replica(JournalDigest journal, Map<StreamId, StreamDigest> streams) {
         StreamDigest getStream(StreamId id) {
             StreamDigest stream = streams.get(id);
-            return stream != null ? stream : new StreamHasher(id, id.session(), 0, List.of()).buildDigest();
+            return stream != null ? stream : new StreamHasher(id, id.session(), 0, List.of()).buildDigest(false);
         }
 
         boolean containsStream(StreamDigest received) {

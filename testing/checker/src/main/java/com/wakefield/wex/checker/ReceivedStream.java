@@ -89,8 +89,10 @@ final class ReceivedStream {
         return hasher;
     }
 
-    List<StreamDigest> buildDigests() {
-        return ranges.stream().map(StreamHasher::buildDigest).toList();
+    List<StreamDigest> buildDigests(boolean omitsAttributes) {
+        return ranges.stream()
+                .map(hasher -> hasher.buildDigest(omitsAttributes))
+                .toList();
     }
 
     /** Order IDs take effect in increasing order, which rules out a second effect without a set of all IDs. */

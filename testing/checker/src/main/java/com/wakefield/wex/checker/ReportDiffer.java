@@ -1,6 +1,7 @@
 package com.wakefield.wex.checker;
 
 import com.wakefield.wex.checker.digest.StreamDigest;
+import com.wakefield.wex.checker.history.Hashes;
 import com.wakefield.wex.checker.history.History;
 import com.wakefield.wex.checker.history.HistoryListener;
 import com.wakefield.wex.checker.history.HistoryMerger;
@@ -85,11 +86,12 @@ final class ReportDiffer {
                     && sequence > range.startSequence()
                     && sequence <= range.lastSequence()
                     && (!stream.id().overFix() || StreamHasher.isEvent(report))) {
-                String text = report.toString() + Attributes.copyFrom(report);
+                Attributes attributes = stream.omitsAttributes() ? Attributes.NONE : Attributes.copyFrom(report);
+                String text = report.toString() + attributes;
                 reports.put(
                         sequence,
                         new HashedReport(
-                                StreamHasher.hashReport(stream.id(), report),
+                                Hashes.combine(StreamHasher.hashReport(stream.id(), report), attributes),
                                 Symbols.decode(report.symbol()) + " " + text.substring(text.indexOf(':') + 1)));
             }
         }

@@ -42,6 +42,7 @@ final class SequencingDelayChecker implements HistoryListener {
     private static final long NO_STATED_DELAY = 0;
 
     private final Findings findings;
+    private final long unrecordedAllowanceNs;
     private final Int2ObjectHashMap<Session> sessions = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<ClockOffset> offsetsByPartition = new Int2ObjectHashMap<>();
     private final List<LateOrder> lateOrders = new ArrayList<>();
@@ -108,8 +109,10 @@ final class SequencingDelayChecker implements HistoryListener {
         boolean isFix;
     }
 
-    SequencingDelayChecker(Findings findings) {
+    /** {@code unrecordedAllowanceNs} is the part of the exchange's deadline that the recorded limits lack. */
+    SequencingDelayChecker(Findings findings, long unrecordedAllowanceNs) {
         this.findings = findings;
+        this.unrecordedAllowanceNs = unrecordedAllowanceNs;
     }
 
     OrderTiming getTiming() {
@@ -149,7 +152,8 @@ final class SequencingDelayChecker implements HistoryListener {
 
     @Override
     public void onFlush(long maxTransitNs, int maxBacklogCount, long timeNs) {
-        nextFlush.record(timeNs, MAX_QUEUED_NS + Math.max(maxTransitNs, retransmissionDelayNs), maxBacklogCount);
+        long transitNs = Math.max(maxTransitNs, retransmissionDelayNs) + unrecordedAllowanceNs;
+        nextFlush.record(timeNs, MAX_QUEUED_NS + transitNs, maxBacklogCount);
         nextFlush = new Flush();
     }
 

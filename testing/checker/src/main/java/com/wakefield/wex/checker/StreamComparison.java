@@ -40,7 +40,8 @@ record StreamComparison(Outcome outcome, long startSequence, long lastSequence) 
         for (int index = 1; index < shared.size() && result.outcome != Outcome.DIFFERENT_REPORTS; index++) {
             Outcome outcome = compareSums(
                     shared.get(index).subtract(shared.get(index - 1)),
-                    counterparts.get(index).subtract(counterparts.get(index - 1)));
+                    counterparts.get(index).subtract(counterparts.get(index - 1)),
+                    !received.omitsAttributes() && !expected.omitsAttributes());
             if (outcome == Outcome.DIFFERENT_REPORTS || (outcome != Outcome.EQUAL && result.outcome == Outcome.EQUAL)) {
                 result = new StreamComparison(
                         outcome,
@@ -55,8 +56,9 @@ record StreamComparison(Outcome outcome, long startSequence, long lastSequence) 
         return "reports " + (startSequence + 1) + " to " + lastSequence + " of " + stream.id();
     }
 
-    private static Outcome compareSums(Checkpoint received, Checkpoint expected) {
-        if (received.reportHash() != expected.reportHash()) {
+    private static Outcome compareSums(Checkpoint received, Checkpoint expected, boolean comparesAttributes) {
+        if (received.reportHash() != expected.reportHash()
+                || (comparesAttributes && received.attributeHash() != expected.attributeHash())) {
             return Outcome.DIFFERENT_REPORTS;
         }
         if (received.unknownRequestCount() + expected.unknownRequestCount() > 0) {

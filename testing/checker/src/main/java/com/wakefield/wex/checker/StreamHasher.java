@@ -5,6 +5,7 @@ import com.wakefield.wex.checker.digest.StreamDigest.Checkpoint;
 import com.wakefield.wex.checker.digest.StreamDigest.StreamId;
 import com.wakefield.wex.checker.history.Hashes;
 import com.wakefield.wex.protocol.Recoveries;
+import com.wakefield.wex.protocol.attribute.AttributeDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import java.util.ArrayList;
@@ -21,9 +22,11 @@ final class StreamHasher {
     private final int receivingSession;
     private final Queue<Long> requestedCheckpoints;
     private final List<Checkpoint> checkpoints = new ArrayList<>();
+    private final AttributeDecoder attributes = new AttributeDecoder();
     private long nextCheckpointSequence;
     private long reportSequence;
     private long reportHash;
+    private long attributeHash;
     private long requestHash;
     private long unknownRequestCount;
     private long reorderedRequestCount;
@@ -80,7 +83,9 @@ final class StreamHasher {
 
     void addReport(ReportDecoder report) {
         endRangeBefore(report);
-        reportHash += hashReport(id, report);
+        long hash = hashReport(id, report);
+        reportHash += hash;
+        attributeHash += Hashes.combine(hash, attributes.wrap(report)) - hash;
         reportSequence = report.reportSequence();
         if (reportSequence >= nextCheckpointSequence) {
             addCheckpoint();
@@ -90,7 +95,12 @@ final class StreamHasher {
     void addCheckpoint() {
         if (checkpoints.isEmpty() || checkpoints.get(checkpoints.size() - 1).reportSequence() < reportSequence) {
             checkpoints.add(new Checkpoint(
-                    reportSequence, reportHash, requestHash, unknownRequestCount, reorderedRequestCount));
+                    reportSequence,
+                    reportHash,
+                    attributeHash,
+                    requestHash,
+                    unknownRequestCount,
+                    reorderedRequestCount));
         }
         while (!requestedCheckpoints.isEmpty() && requestedCheckpoints.element() <= reportSequence) {
             requestedCheckpoints.remove();
@@ -100,9 +110,9 @@ final class StreamHasher {
                 requestedCheckpoints.isEmpty() ? Long.MAX_VALUE : requestedCheckpoints.element());
     }
 
-    StreamDigest buildDigest() {
+    StreamDigest buildDigest(boolean omitsAttributes) {
         addCheckpoint();
-        return new StreamDigest(id, receivingSession, List.copyOf(checkpoints));
+        return new StreamDigest(id, receivingSession, omitsAttributes, List.copyOf(checkpoints));
     }
 
     /** Marks the last report that a recovery has kept. */

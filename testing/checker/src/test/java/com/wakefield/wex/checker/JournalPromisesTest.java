@@ -136,12 +136,12 @@ class JournalPromisesTest {
     }
 
     private CheckResult checkOnSeparateHosts(List<List<Input>> journals) {
-        Digest digest = Checker.computeDigest(Digest.EMPTY, run.finishHistories(), List.of(), Runnable::run);
+        Digest digest = Checker.computeDigest(Digest.EMPTY, run.finishHistories(), List.of(), 0, Runnable::run);
         for (ReplicaJournal replica : ScriptedRun.createReplicas(journals)) {
-            Digest replicaDigest = Checker.computeDigest(Digest.EMPTY, List.of(), List.of(replica), Runnable::run);
+            Digest replicaDigest = Checker.computeDigest(Digest.EMPTY, List.of(), List.of(replica), 0, Runnable::run);
             // A digest that is given twice must not count as two copies.
             digest = digest.merge(replicaDigest).merge(replicaDigest);
         }
-        return Checker.check(digest, List.of(), List.of(), Runnable::run);
+        return Checker.check(digest, List.of(), List.of(), 0, Runnable::run);
     }
 }

@@ -18,6 +18,7 @@ import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ContinueInputEncoder;
 import com.wakefield.wex.protocol.codec.DisconnectInputEncoder;
 import com.wakefield.wex.protocol.codec.LoginInputEncoder;
+import com.wakefield.wex.protocol.codec.MemberNameInputEncoder;
 import com.wakefield.wex.protocol.codec.OrderInputEncoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
@@ -96,6 +97,11 @@ final class ScriptedRun {
                     input -> input.session(session).memberId(session));
         }
         journalInput(new LoginInputEncoder(), input -> input.session(session).loginNumber(histories.size()));
+    }
+
+    void journalMemberName(int session, String name) {
+        journalInput(
+                new MemberNameInputEncoder(), input -> input.session(session).member(name));
     }
 
     /** Records the StreamOpened message that follows a login of {@code session}. */

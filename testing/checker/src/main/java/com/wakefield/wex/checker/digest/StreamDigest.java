@@ -8,8 +8,10 @@ import java.util.List;
  * Consecutive reports of one session in one partition. The first checkpoint precedes the first report and the last one
  * follows the last report. Checkpoints hold running sums, so two digests can be compared between any two report
  * sequences that they share, wherever each of them starts.
+ *
+ * @param omitsAttributes whether it is of a history whose format cannot hold attributes
  */
-public record StreamDigest(StreamId id, int receivingSession, List<Checkpoint> checkpoints) {
+public record StreamDigest(StreamId id, int receivingSession, boolean omitsAttributes, List<Checkpoint> checkpoints) {
     /**
      * Identifies a stream of reports.
      *
@@ -34,6 +36,8 @@ public record StreamDigest(StreamId id, int receivingSession, List<Checkpoint> c
     /**
      * Sums over the reports up to {@code reportSequence}.
      *
+     * @param reportHash the sum over their fixed fields
+     * @param attributeHash the sum over their attributes
      * @param requestHash the sum over the requests that those reports answer
      * @param unknownRequestCount answers whose request is not in the history, and so not in the request hash
      * @param reorderedRequestCount answers whose request ID did not increase within its login, in a journal, or
@@ -42,6 +46,7 @@ public record StreamDigest(StreamId id, int receivingSession, List<Checkpoint> c
     public record Checkpoint(
             long reportSequence,
             long reportHash,
+            long attributeHash,
             long requestHash,
             long unknownRequestCount,
             long reorderedRequestCount) {
@@ -50,6 +55,7 @@ public record StreamDigest(StreamId id, int receivingSession, List<Checkpoint> c
             return new Checkpoint(
                     reportSequence,
                     reportHash - earlier.reportHash,
+                    attributeHash - earlier.attributeHash,
                     requestHash - earlier.requestHash,
                     unknownRequestCount - earlier.unknownRequestCount,
                     reorderedRequestCount - earlier.reorderedRequestCount);

@@ -1,6 +1,5 @@
 package com.wakefield.wex.checker.history;
 
-import com.wakefield.wex.protocol.attribute.AttributeDecoder;
 import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
@@ -51,7 +50,7 @@ public final class Hashes {
         return combine(combine(combine(hash, request.sideRaw()), request.orderTypeRaw()), request.timeInForceRaw());
     }
 
-    /** Hashes the fields of an event that its FIX ExecutionReport carries unchanged. */
+    /** Hashes the fixed fields of an event that its FIX ExecutionReport carries unchanged. */
     public static long hashEvent(ReportDecoder event) {
         long hash = combine(combine(0, event.reportSequence()), event.reportTypeRaw());
         hash = combine(combine(combine(hash, event.sideRaw()), event.reasonRaw()), event.liquidityRaw());
@@ -60,15 +59,15 @@ public final class Hashes {
         // FIX amends the quantity of a replace that leaves nothing open to what has filled.
         boolean isClosingReplace = event.reportType() == ReportType.REPLACED && event.leavesQuantity() == 0;
         hash = combine(hash, isClosingReplace ? 0 : event.quantity());
-        hash = combine(combine(hash, event.leavesQuantity()), event.price());
-        return combine(hash, new AttributeDecoder().wrap(event));
+        return combine(combine(hash, event.leavesQuantity()), event.price());
     }
 
+    /** Hashes the fixed fields of {@code report}. */
     public static long hashReport(ReportDecoder report) {
         long hash = 0;
         for (int offset = 0; offset < ReportDecoder.BLOCK_LENGTH; offset += Long.BYTES) {
             hash = combine(hash, report.buffer().getLong(report.offset() + offset, ByteOrder.LITTLE_ENDIAN));
         }
-        return combine(hash, new AttributeDecoder().wrap(report));
+        return hash;
     }
 }

@@ -36,6 +36,7 @@ final class HistoryFormat {
     static final int VERSION = 6;
 
     static final int OLDEST_VERSION = 2;
+    static final int ATTRIBUTES_VERSION = 5;
     static final int ORDER_CODEC_VERSION = 6;
 
     static final int VERSION_OFFSET = 4;

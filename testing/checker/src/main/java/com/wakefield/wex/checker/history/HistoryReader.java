@@ -77,6 +77,11 @@ public final class HistoryReader implements AutoCloseable {
                 + block.getLong(HistoryFormat.CLOCK_ORIGIN_OFFSET, ByteOrder.LITTLE_ENDIAN);
     }
 
+    /** Returns whether the current record's format is from before attributes and {@code transit_allowance_ms}. */
+    public boolean predatesAttributes() {
+        return version < HistoryFormat.ATTRIBUTES_VERSION;
+    }
+
     public boolean isRequest() {
         return type == HistoryFormat.REQUEST;
     }

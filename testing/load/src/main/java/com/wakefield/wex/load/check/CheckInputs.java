@@ -1,11 +1,14 @@
 package com.wakefield.wex.load.check;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.wakefield.wex.checker.CheckResult;
 import com.wakefield.wex.checker.Checker;
 import com.wakefield.wex.checker.ReplicaJournal;
 import com.wakefield.wex.checker.digest.Digest;
 import com.wakefield.wex.checker.history.HistoryFile;
 import com.wakefield.wex.config.ClusterDirectory;
+import com.wakefield.wex.config.cluster.ClusterSettings;
 import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.config.text.InputException;
@@ -59,11 +62,20 @@ public record CheckInputs(
         if (clusterDirectory != null) {
             requireEveryPartition(ClusterDirectory.open(clusterDirectory));
         }
-        return runOnAllCores(executor -> Checker.check(remote, histories, journals, executor));
+        return runOnAllCores(
+                executor -> Checker.check(remote, histories, journals, readTransitAllowanceNs(), executor));
     }
 
     Digest computeDigest() {
-        return runOnAllCores(executor -> Checker.computeDigest(remote, histories, journals, executor));
+        return runOnAllCores(
+                executor -> Checker.computeDigest(remote, histories, journals, readTransitAllowanceNs(), executor));
+    }
+
+    private long readTransitAllowanceNs() {
+        ClusterSettings settings = clusterDirectory == null
+                ? ClusterSettings.DEFAULTS
+                : ClusterDirectory.open(clusterDirectory).clusterFile().settings();
+        return MILLISECONDS.toNanos(settings.transitAllowanceMs());
     }
 
     /** Only a replica on another host can have a journal that this check is not given. */
