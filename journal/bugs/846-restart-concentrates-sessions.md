@@ -1,6 +1,6 @@
 # Bug 846: a rolling restart leaves most sessions on one gateway
 
-Status: open.
+Status: fixed.
 
 **Found by.** Independent model-run testing.
 
@@ -8,6 +8,10 @@ Status: open.
 
 **Cause.** Nothing returns sessions to a gateway after its drain. Since that test, a saturated gateway asks sessions to move, but an idle one does not.
 
-**Fix.** None has been tried.
+**Fix.** A session of the library or of a FIX shard remembers its first gateway, or the last to which the exchange has sent it. While it is logged in elsewhere, it sends that gateway a `GatewayQuery` for each partition every 12 to 24 s, and moves when all are answered.
 
-**Test.** None yet.
+Gateways could not do this: they do not know a session's list, a rolling restart erases what they remember, and equal counts would undo a placement by load.
+
+**Test.** `GatewayReturnTest`, and for FIX `GatewayQueryTest.shouldReturnToARestartedGateway`.
+
+**Cost.** One more login for each session that has left. A FIX session's orders get busy during it. Programs with an earlier library stay where they are.

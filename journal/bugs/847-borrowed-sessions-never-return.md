@@ -1,6 +1,6 @@
 # Bug 847: sessions that left a slow gateway may never return
 
-Status: open.
+Status: fixed.
 
 **Found by.** Independent model-run testing.
 
@@ -8,6 +8,8 @@ Status: open.
 
 **Cause.** `SessionBalancer` forgets the borrowed sessions that are not logged in at that moment.
 
-**Fix.** None has been tried.
+**Fix.** It forgets a session only when it has sent it away, or when that is still absent 24 s after the transfer.
 
-**Test.** None yet.
+**Test.** `SlowMachineTest.shouldReturnASessionThatArrivesAfterASurgeAtTheSharedGateway`.
+
+**Cost.** None.

@@ -363,7 +363,7 @@ final class SessionConnection implements GatewayConnector.Handler {
         List<RetryQueue.Withdrawal> withdrawals = retryQueue.resend(connection, loginNumber, getMinCreationNs());
         connection.flush();
         withdrawals.forEach(this::answerUnavailable);
-        connector.onLoginAccepted();
+        connector.onLoginAccepted(partitionCount);
         listener.onLogin();
     }
 

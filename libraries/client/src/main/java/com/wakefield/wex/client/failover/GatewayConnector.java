@@ -45,6 +45,7 @@ public final class GatewayConnector implements GatewayWatchdog.Listener {
     private final Credentials credentials;
     private final Handler handler;
     private final GatewayWatchdog watchdog;
+    private final PreferredGateway preferredGateway;
     private final TimeReplyDecoder timeReplyDecoder = new TimeReplyDecoder();
     private final ExponentialBackoff standbyBackoff = ExponentialBackoff.createForMoves();
     private final Timer standbyTimer;
@@ -79,6 +80,7 @@ public final class GatewayConnector implements GatewayWatchdog.Listener {
         this.credentials = credentials;
         this.handler = handler;
         this.watchdog = new GatewayWatchdog(loop, this);
+        this.preferredGateway = new PreferredGateway(loop, credentials, gateways.get(0), this::requestMove);
         this.standbyTimer = loop.createTimer(this::openStandby);
         this.moveTimer = loop.createTimer(this::finishMove);
         this.checkTimer = loop.createTimer(this::checkGateway);
@@ -96,6 +98,7 @@ public final class GatewayConnector implements GatewayWatchdog.Listener {
     /** Closes the active connection with {@code cause}, and tries {@code gateway} next. */
     public void moveTo(Endpoint gateway, String cause) {
         closeStandby();
+        preferredGateway.setEndpoint(gateway);
         active.connector.moveTo(gateway, cause);
     }
 
@@ -109,7 +112,8 @@ public final class GatewayConnector implements GatewayWatchdog.Listener {
     }
 
     /** The first standby connection precedes trading. A later one waits, to add nothing to a failover's logins. */
-    public void onLoginAccepted() {
+    public void onLoginAccepted(int partitionCount) {
+        preferredGateway.onLoginAccepted(getEndpoint(), partitionCount);
         closePrevious();
         skippedCount = 0;
         standbyBackoff.resetDelay();
@@ -124,6 +128,7 @@ public final class GatewayConnector implements GatewayWatchdog.Listener {
 
     public void close() {
         closed = true;
+        preferredGateway.stopQueries();
         closeCheckConnection();
         moveTimer.cancel();
         closeStandby();
@@ -222,10 +227,17 @@ public final class GatewayConnector implements GatewayWatchdog.Listener {
     /** A gateway that the application has not listed is never used. */
     private void onMoveRequest(String target) {
         int index = gateways.stream().map(Endpoint::toString).toList().indexOf(target);
-        if (index >= 0 && !gateways.get(index).equals(getEndpoint()) && !isMoveRequested && !moveTimer.isScheduled()) {
-            if (standby == null || !standby.connector.getEndpoint().equals(gateways.get(index))) {
+        if (index >= 0) {
+            preferredGateway.setEndpoint(gateways.get(index));
+            requestMove(gateways.get(index));
+        }
+    }
+
+    private void requestMove(Endpoint target) {
+        if (!target.equals(getEndpoint()) && !isMoveRequested && !moveTimer.isScheduled()) {
+            if (standby == null || !standby.connector.getEndpoint().equals(target)) {
                 closeStandby();
-                standby = new Link(index);
+                standby = new Link(gateways.indexOf(target));
             }
             isMoveRequested = true;
             if (standby.isOpen()) {
@@ -251,6 +263,7 @@ public final class GatewayConnector implements GatewayWatchdog.Listener {
     private void leaveGateway(DisconnectReason reason, String cause) {
         moveTimer.cancel();
         closeCheckConnection();
+        preferredGateway.stopQueries();
         handler.onClose(getConnection(), reason, cause);
         activateStandby(reason);
     }

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.client.GatewayFinder;
 import com.wakefield.wex.client.failover.GatewayWatchdog;
+import com.wakefield.wex.client.failover.PreferredGateway;
 import com.wakefield.wex.config.LinkErrors;
 import com.wakefield.wex.config.accounts.Account;
 import com.wakefield.wex.fix.state.SessionState;
@@ -88,6 +89,7 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
     private final GatewayWatchdog watchdog;
     private final ExponentialBackoff backoff = ExponentialBackoff.createForRetries();
     private final GatewayFinder gatewayFinder;
+    private final PreferredGateway preferredGateway;
     private final UnansweredOrders unansweredOrders;
     private final int maxBacklogBytes;
     private final OrderRequestEncoder requestEncoder = new OrderRequestEncoder();
@@ -132,6 +134,11 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
         // A member's sessions share a gateway, because each gateway counts its rate limit separately.
         this.gatewayIndex = server.getDirectory()
                 .getFirstGatewayIndex(server.getDirectory().getRules(account).getMemberId());
+        this.preferredGateway = new PreferredGateway(
+                server.getLoop(),
+                server.getDirectory().getNativeCredentials(account),
+                getGateway(),
+                this::moveToGateway);
     }
 
     boolean isLoggedIn() {
@@ -233,6 +240,7 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
         retryTimer.cancel();
         reconnectTimer.cancel();
         stopQueries();
+        preferredGateway.stopQueries();
         server.getQueryGroups().removeLink(this);
         unansweredOrders.clear();
         if (prober != null) {
@@ -385,6 +393,7 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
     }
 
     private void moveToGateway(Endpoint gateway) {
+        preferredGateway.setEndpoint(gateway);
         gatewayIndex = server.getDirectory().getGateways().indexOf(gateway);
         scheduleLogin();
     }
@@ -405,6 +414,7 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
     private void onLoginAccepted() {
         loggedIn = true;
         backoff.resetDelay();
+        preferredGateway.onLoginAccepted(getGateway(), replayEndsByPartition.length);
         SessionState state = server.getState(account);
         firstRequestId = state.getNextRequestId();
         state.forEachPendingRequest((request, firstLoginNumber) -> {

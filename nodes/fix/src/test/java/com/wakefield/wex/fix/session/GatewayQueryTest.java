@@ -7,6 +7,7 @@ import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.fix.FixGatewayNode;
 import com.wakefield.wex.fix.TestExchange;
 import com.wakefield.wex.fix.TestInitiator;
+import com.wakefield.wex.testsupport.RecordedMetrics;
 import com.wakefield.wex.testsupport.SimulatedNetwork;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.List;
@@ -59,6 +60,23 @@ class GatewayQueryTest {
 
         assertThat(members)
                 .allSatisfy(member -> assertThat(member.readMessagesFor(0)).hasSize(1));
+    }
+
+    @Test
+    void shouldReturnToARestartedGateway() {
+        NodeConfig gateway = gateways.get(0);
+        double loginCount = countLogins(gateway);
+        exchange.getProcess(gateway).crash();
+        exchange.runForMs(1_000);
+
+        exchange.startNode(gateway);
+        exchange.runForMs(25_000);
+
+        assertThat(countLogins(gateway)).isPositive().isEqualTo(loginCount);
+    }
+
+    private double countLogins(NodeConfig gateway) {
+        return RecordedMetrics.collectFrom(exchange.getNode(gateway)).get("member_connections");
     }
 
     private int countSockets() {

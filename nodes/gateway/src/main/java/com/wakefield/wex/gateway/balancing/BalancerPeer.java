@@ -69,8 +69,20 @@ final class BalancerPeer implements ConnectionHandler {
         return loop.getNowNs() < replyExpiryNs ? machineDelayNs : HealthMeter.UNKNOWN_DELAY_NS;
     }
 
-    BitSet getBorrowedSessions() {
-        return borrowedSessions;
+    /**
+     * Returns those of {@code movableSessions} that are borrowed. The others may still arrive until the return is due.
+     */
+    BitSet selectBorrowedSessions(BitSet movableSessions) {
+        BitSet sessions = (BitSet) borrowedSessions.clone();
+        sessions.and(movableSessions);
+        if (loop.getNowNs() >= returnNs) {
+            borrowedSessions.and(movableSessions);
+        }
+        return sessions;
+    }
+
+    void onSessionsSent(BitSet sessions) {
+        borrowedSessions.andNot(sessions);
     }
 
     /** A gateway that {@code isIdle} keeps {@code sessions} unless others log in too. */

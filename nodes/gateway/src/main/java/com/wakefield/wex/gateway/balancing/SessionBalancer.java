@@ -248,8 +248,10 @@ public final class SessionBalancer {
         // With half of the margin of a move, the sessions do not leave again at once.
         boolean hasRecovered = !HealthMeter.isClearlySlower(2 * ownerDelayNs, 2 * healthMeter.getUpperBoundNs());
         if (ownerDelayNs != HealthMeter.UNKNOWN_DELAY_NS && (hasRecovered || isOverloaded)) {
-            owner.getBorrowedSessions().and(gateway.findMovableSessions());
-            transferSessions(owner, (BitSet) owner.getBorrowedSessions().clone(), hasRecovered ? RECOVERY : OVERLOAD);
+            transferSessions(
+                    owner,
+                    owner.selectBorrowedSessions(gateway.findMovableSessions()),
+                    hasRecovered ? RECOVERY : OVERLOAD);
         }
     }
 
@@ -263,7 +265,7 @@ public final class SessionBalancer {
             if (!isPermanent && target.getLoad().isIdle()) {
                 healthMeter.onWorkMoved();
             }
-            target.getBorrowedSessions().clear();
+            target.onSessionsSent(sessions);
             gateway.redirectSessions(sessions, target.getEndpoint());
             String count = Integer.toString(sessions.cardinality());
             moveLog.recordMove(

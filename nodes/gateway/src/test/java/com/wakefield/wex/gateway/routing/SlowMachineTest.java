@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.gateway.TestExchange;
@@ -16,6 +17,7 @@ import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.testsupport.RecordedMetrics;
 import com.wakefield.wex.testsupport.SimulatedNetwork;
 import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.metrics.EventRecorder.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -166,6 +168,34 @@ class SlowMachineTest {
 
         assertThat(countMembers(exchange.getGateway(0))).isOne();
         assertThat(moves).hasSize(2).last().asString().contains("no room");
+    }
+
+    @Test
+    void shouldReturnASessionThatArrivesAfterASurgeAtTheSharedGateway() {
+        member.getSession().close();
+        TestMember late = exchange.logIn(1, 0);
+        TestMember other = exchange.logIn(2, 1);
+        Runnable stopPauses =
+                exchange.getProcess(exchange.getGateway(0)).startRepeatedPauses(() -> PAUSE_NS, () -> PAUSE_NS);
+        for (int elapsedMs = 0; elapsedMs < 3_000 && moves.isEmpty(); elapsedMs++) {
+            late.getSession().cancel(1, TestExchange.ZETA);
+            exchange.runForMs(1);
+        }
+        assertThat(moves).singleElement().asString().startsWith("gateway-0 has sent 1 ");
+        stopPauses.run();
+        for (int elapsedMs = 0; elapsedMs < 500; elapsedMs++) {
+            IntStream.range(0, 200).forEach(unused -> other.getSession().cancel(1, TestExchange.ZETA));
+            exchange.runForMs(1);
+        }
+
+        late.getSession().close();
+        List<Endpoint> gateways = exchange.getGatewayEndpoints();
+        exchange.connect(new SessionOptions(
+                List.of(gateways.get(1), gateways.get(0)), exchange.getCredentials(1), TestExchange.TRADING_DAY));
+        exchange.runForMs(30_000);
+
+        assertThat(moves).last().asString().startsWith("gateway-1 has sent 1 ");
+        assertThat(countMembers(exchange.getGateway(0))).isOne();
     }
 
     @Test
