@@ -12,4 +12,5 @@ Status: fixed.
 
 **Test.** `ProtectionsTest.shouldCancelTheOtherSessionsOnlyAtTheFirstCopyOfAMemberWideMassCancel`, `MemberWideCancelTest.shouldNotCancelALaterOrderOfAnotherSessionWhenTheShardResends` and `MemoryLimitTest.shouldRunAMemberWideMassCancelOnceOrRefuseIt`.
 
-**Cost.** A snapshot has 4 bytes per session, and 20 for each symbol of such a request. The answer still counts only the sender's orders: the other sessions get their own counts.
+**Cost.** A snapshot has 4 bytes per session, and 20 for each symbol of such a request. The answer still counts only the sender's orders, as 0.4.0 documents: each session gets the count of its own reports.
+A total is not known until every session's removal has ended, and would no longer match the sender's reports. FIX cannot omit the count either, because the released dictionary requires TotalAffectedOrders.

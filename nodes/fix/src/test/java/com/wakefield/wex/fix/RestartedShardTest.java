@@ -124,6 +124,21 @@ class RestartedShardTest extends RestartedShardTestBase {
     }
 
     @Test
+    void shouldAcceptResendsOfTheDayAfterTheLossOfTheStartRecords() {
+        String sendingTime = member.formatNow();
+        member.enterOrder("11=A|60=" + sendingTime);
+        exchange.runForMs(5_000);
+        restartShardAndReadEvents(1);
+
+        member.sendOrder("11=A|97=Y|60=" + sendingTime);
+        member.expectMessage("150=I|11=A|39=0");
+        member.send("35=F|11=ancient|41=A|97=Y|122=00010101-00:00:00");
+        member.expectMessage("35=3|371=122");
+        member.send("35=F|11=cancel|41=A|97=Y|122=" + sendingTime);
+        member.expectMessage("150=4|11=cancel");
+    }
+
+    @Test
     void shouldAcceptAResentCancelRightBehindTheLogon() {
         String sendingTime = member.formatNow();
         member.enterOrder("11=A");

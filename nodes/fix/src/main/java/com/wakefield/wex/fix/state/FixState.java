@@ -381,6 +381,7 @@ public final class FixState implements StateMachine {
         if (requireNonNull(findSession(receiver)).awaitsLogin) {
             return;
         }
+        backdateDayStart(receiver, payload);
         reports.setFollowsRestart(requireNonNull(findSession(receiver)).restarts.followsRestart(payload));
         SessionState source = payload.session() == receiver ? null : findSession(payload.session());
         // The source is behind only if it was created after the drop copy had begun to read it.
@@ -396,6 +397,16 @@ public final class FixState implements StateMachine {
         }
         SessionState session = selectSession(receiver);
         session.adoptHistory(session, payload);
+    }
+
+    /** A journal that has replaced a lost one without a recovery starts later than the day's first reports. */
+    private void backdateDayStart(int receiver, ReportDecoder report) {
+        if (report.reportSequence() != 0
+                && report.session() == receiver
+                && !requireNonNull(findSession(receiver)).hasReplayedDay
+                && !format.isBefore(FixFormat.V6)) {
+            dayStartNs = Math.min(dayStartNs, report.timestampNs());
+        }
     }
 
     private void onUpgrade(FixFormat newFormat) {
