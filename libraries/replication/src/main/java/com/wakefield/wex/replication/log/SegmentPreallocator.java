@@ -9,6 +9,7 @@ import com.wakefield.wex.transport.Worker;
 import com.wakefield.wex.transport.disk.Disk;
 import com.wakefield.wex.transport.disk.DiskFile;
 import com.wakefield.wex.transport.disk.DiskFile.WriteMode;
+import com.wakefield.wex.transport.disk.IoScheduler;
 import com.wakefield.wex.transport.node.BackgroundFailures;
 import com.wakefield.wex.transport.node.BackgroundFailures.Job;
 import java.nio.ByteBuffer;
@@ -26,11 +27,14 @@ import java.util.concurrent.atomic.AtomicLong;
 final class SegmentPreallocator {
     private static final String SPARE_FILE_NAME = "spare-segment.tmp";
     private static final String RECYCLED_FILE_NAME = "recycled-segment.tmp";
-    private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(64 * 1024);
-    private static final long FILL_INTERVAL_NS = MILLISECONDS.toNanos(2);
+    private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(IoScheduler.CHUNK_LENGTH);
+    private static final long FILL_INTERVAL_NS = MILLISECONDS.toNanos(8);
 
-    /** In a surge, the zeros get this fraction of the time. That is enough unless the disk has a queue. */
-    private static final int SURGE_TIME_DIVISOR = 32;
+    /**
+     * In a surge, the zeros get at most this fraction of the time, so they yield only to a saturated disk. A sync of
+     * sparse space takes twice as long. See journal/sync-latency.md.
+     */
+    private static final int SURGE_TIME_DIVISOR = 4;
 
     private final Disk disk;
     private final SegmentDirectory directory;
