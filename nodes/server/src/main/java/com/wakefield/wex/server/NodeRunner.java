@@ -99,8 +99,9 @@ final class NodeRunner {
         this.hostPlan = CpuPlan.forHost(
                 startConfig.nodes(), nodeConfig.host(), Runtime.getRuntime().availableProcessors());
         // A passive site claims no CPU, and stays off those that an active one on the same machine would claim.
-        this.cpuPlan =
-                siteRole == SiteFile.Role.ACTIVE ? hostPlan : new CpuPlan(0, hostPlan.dedicatedCpuCount(), false);
+        this.cpuPlan = siteRole == SiteFile.Role.ACTIVE
+                ? hostPlan
+                : new CpuPlan(0, hostPlan.dedicatedCpuCount(), false, hostPlan.journalCpuCount());
         this.spinNs = nodeConfig.kind().isOnOrderPath() ? cpuPlan.spinNs() : 0;
     }
 
@@ -353,6 +354,7 @@ final class NodeRunner {
         }
         if (siteRole == SiteFile.Role.ACTIVE
                 && (nodeConfig.kind().isOnOrderPath() || nodeConfig.kind() == NodeKind.FIX_GATEWAY)) {
+            affinity.pinJournalWriters();
             ThreadScheduler.prioritizeOrderPath();
         }
         return affinity;

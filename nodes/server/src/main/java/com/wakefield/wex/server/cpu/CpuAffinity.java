@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.agrona.CloseHelper;
@@ -22,9 +23,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Applies a {@link CpuPlan} with Linux's {@code taskset}. Some of the process's CPUs are dedicated, and the rest
- * shared. Processes claim dedicated CPUs through lock files, so that no two event loops take the same one. Affinity
- * only affects latency, so a failure is logged and the process continues without it.
+ * Applies a {@link CpuPlan} with Linux's {@code taskset}. Some of the process's CPUs are dedicated, up to two are for
+ * the journal writers, and the rest are shared. Processes claim dedicated CPUs through lock files, so that no two event
+ * loops take the same one. Affinity only affects latency, so a failure is logged and the process continues without it.
  */
 public final class CpuAffinity implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CpuAffinity.class);
@@ -32,12 +33,14 @@ public final class CpuAffinity implements AutoCloseable {
     private static final int MAX_ATTEMPT_COUNT = 3;
 
     private final List<Integer> allCpus;
+    private final List<Integer> journalCpus;
     private final List<Integer> dedicatedCpus;
     private final Map<Integer, FileChannel> locksByCpu = new HashMap<>();
 
-    private CpuAffinity(List<Integer> allCpus, List<Integer> dedicatedCpus) {
+    private CpuAffinity(List<Integer> allCpus, CpuPlan plan) {
         this.allCpus = allCpus;
-        this.dedicatedCpus = dedicatedCpus;
+        this.journalCpus = allCpus.subList(0, plan.journalCpuCount());
+        this.dedicatedCpus = allCpus.subList(allCpus.size() - plan.dedicatedCpuCount(), allCpus.size());
     }
 
     /** Moves every thread of this process to the shared CPUs. Threads that they start later inherit that. */
@@ -46,12 +49,15 @@ public final class CpuAffinity implements AutoCloseable {
         return moveProcess(affinity.getSharedCpus()) ? affinity : createDisabled();
     }
 
-    /** Runs {@code task} with the whole process off the dedicated CPUs of other processes, which may be trading. */
+    /**
+     * Runs {@code task} with the whole process off the dedicated and journal CPUs of other processes, which may be
+     * trading.
+     */
     public static void runAvoidingClaimedCpus(CpuPlan plan, Runnable task) {
         CpuAffinity affinity = divideCpus(plan);
         List<Integer> cpus = new ArrayList<>(affinity.allCpus);
-        boolean moved =
-                cpus.removeIf(cpu -> affinity.dedicatedCpus.contains(cpu) && isClaimed(cpu)) && moveProcess(cpus);
+        boolean moved = cpus.removeIf(cpu -> affinity.dedicatedCpus.contains(cpu) && isClaimed(cpu))
+                && moveProcess(cpus.subList(affinity.journalCpus.size(), cpus.size()));
         task.run();
         if (moved) {
             affinity.restoreProcess();
@@ -74,6 +80,23 @@ public final class CpuAffinity implements AutoCloseable {
         List<Integer> sharedCpus = new ArrayList<>(getSharedCpus());
         Collections.reverse(sharedCpus);
         claimCpu(sharedCpus).ifPresent(CpuAffinity::setThreadCpus);
+    }
+
+    /**
+     * Moves this process's journal writers to the first journal CPU, if the plan has one. A sync sleeps twice, and the
+     * host's writers together keep that CPU from halting, which would slow each wake-up.
+     */
+    public void pinJournalWriters() {
+        if (journalCpus.isEmpty()) {
+            return;
+        }
+        try {
+            for (int threadId : ThreadScheduler.findThreadIds(Set.of(ThreadScheduler.JOURNAL_WRITER_NAME))) {
+                runTaskset("-pc", journalCpus.subList(0, 1), Integer.toString(threadId));
+            }
+        } catch (IOException e) {
+            LOG.warn("cannot pin the journal writers: {}", e.getMessage());
+        }
     }
 
     /** Gives every thread of this process all of its original CPUs again. */
@@ -106,9 +129,10 @@ public final class CpuAffinity implements AutoCloseable {
             try {
                 List<Integer> cpus =
                         new ArrayList<>(parseAllowedCpus(Files.readAllLines(Path.of("/proc/self/status"))));
-                // Device interrupts usually go to the first or the last CPU, so both are among the shared ones.
-                Collections.rotate(cpus, 1);
-                return new CpuAffinity(cpus, cpus.subList(cpus.size() - plan.dedicatedCpuCount(), cpus.size()));
+                // Device interrupts usually go to the first or the last CPU, so neither is dedicated. The journal CPUs
+                // include the last, to which Linux gives the interrupt of a disk with one queue.
+                Collections.rotate(cpus, Math.max(1, plan.journalCpuCount()));
+                return new CpuAffinity(cpus, plan);
             } catch (IOException e) {
                 LOG.warn("running without CPU affinity: {}", e.getMessage());
             }
@@ -117,11 +141,11 @@ public final class CpuAffinity implements AutoCloseable {
     }
 
     private static CpuAffinity createDisabled() {
-        return new CpuAffinity(List.of(), List.of());
+        return new CpuAffinity(List.of(), CpuPlan.SHARED);
     }
 
     private List<Integer> getSharedCpus() {
-        return allCpus.subList(0, allCpus.size() - dedicatedCpus.size());
+        return allCpus.subList(journalCpus.size(), allCpus.size() - dedicatedCpus.size());
     }
 
     /** Releases its lock at once, so that nodes that start together rarely take each other's probes for claims. */
@@ -137,7 +161,7 @@ public final class CpuAffinity implements AutoCloseable {
 
     private static void setThreadCpus(List<Integer> cpus) {
         try {
-            runTaskset("-pc", cpus, "/proc/thread-self");
+            runTaskset("-pc", cpus, readTaskId("/proc/thread-self"));
         } catch (IOException e) {
             LOG.warn("cannot pin thread {}: {}", Thread.currentThread().getName(), e.getMessage());
         }
@@ -170,7 +194,7 @@ public final class CpuAffinity implements AutoCloseable {
         // taskset gives up on the remaining threads when one has ended since it listed them.
         for (int attemptCount = 1; attemptCount <= MAX_ATTEMPT_COUNT && !cpus.isEmpty(); attemptCount++) {
             try {
-                runTaskset("-apc", cpus, "/proc/self");
+                runTaskset("-apc", cpus, readTaskId("/proc/self"));
                 return true;
             } catch (IOException e) {
                 if (attemptCount == MAX_ATTEMPT_COUNT) {
@@ -181,8 +205,11 @@ public final class CpuAffinity implements AutoCloseable {
         return false;
     }
 
-    private static void runTaskset(String flags, List<Integer> cpus, String procLink) throws IOException {
-        String taskId = Files.readSymbolicLink(Path.of(procLink)).getFileName().toString();
+    private static String readTaskId(String procLink) throws IOException {
+        return Files.readSymbolicLink(Path.of(procLink)).getFileName().toString();
+    }
+
+    private static void runTaskset(String flags, List<Integer> cpus, String taskId) throws IOException {
         String cpuList = cpus.stream().map(String::valueOf).collect(Collectors.joining(","));
         Process process = new ProcessBuilder("taskset", flags, cpuList, taskId)
                 .redirectErrorStream(true)

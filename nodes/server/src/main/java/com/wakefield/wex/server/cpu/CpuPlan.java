@@ -14,10 +14,12 @@ import java.util.List;
  * @param spinNs how long an idle replica or gateway polls before it blocks
  * @param dedicatedCpuCount the CPUs that each run one thread and nothing else; 0 leaves placement to the kernel
  * @param hasMatcherThreads whether each replica has a second dedicated CPU, for matching
+ * @param journalCpuCount further CPUs that only the host's journal writers and the disk's interrupt use: 0, 1 for both,
+ *     or 2 for one each; see journal/sync-latency.md
  */
-public record CpuPlan(long spinNs, int dedicatedCpuCount, boolean hasMatcherThreads) {
+public record CpuPlan(long spinNs, int dedicatedCpuCount, boolean hasMatcherThreads, int journalCpuCount) {
     /** Neither spins nor pins. */
-    public static final CpuPlan SHARED = new CpuPlan(0, 0, false);
+    public static final CpuPlan SHARED = new CpuPlan(0, 0, false, 0);
 
     /** The system property that overrides the spin time, in microseconds. 0 also turns pinning off. */
     private static final String SPIN_PROPERTY = "wex.spin.us";
@@ -63,7 +65,15 @@ public record CpuPlan(long spinNs, int dedicatedCpuCount, boolean hasMatcherThre
                 .count();
         boolean hasMatcherThreads = pins && loopCount + clientCount + replicaCount + 2 * sharedCpuCount <= cpuCount;
         long dedicatedCpuCount = loopCount + clientCount + (hasMatcherThreads ? replicaCount : 0);
-        return new CpuPlan(MICROSECONDS.toNanos(spinUs), pins ? (int) dedicatedCpuCount : 0, hasMatcherThreads);
+        // The writers of several replica sets saturate a CPU that also handles the interrupts.
+        long journalCpuCount = Math.min(
+                replicaCount > NodeCounts.REPLICAS_PER_PARTITION ? 2 : Math.min(replicaCount, 1),
+                cpuCount - dedicatedCpuCount - sharedCpuCount);
+        return new CpuPlan(
+                MICROSECONDS.toNanos(spinUs),
+                pins ? (int) dedicatedCpuCount : 0,
+                hasMatcherThreads,
+                pins ? (int) journalCpuCount : 0);
     }
 
     /**

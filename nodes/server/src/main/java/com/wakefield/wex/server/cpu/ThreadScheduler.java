@@ -26,11 +26,13 @@ public final class ThreadScheduler {
     /** The kernel's minimum. */
     static final long SLICE_NS = MICROSECONDS.toNanos(100);
 
+    static final String JOURNAL_WRITER_NAME = "journal-writer";
+
     private static final Logger LOG = LoggerFactory.getLogger(ThreadScheduler.class);
 
     /** Every thread waits for the VM thread at a safepoint. */
     private static final Set<String> ORDER_PATH_THREAD_NAMES =
-            Set.of("journal-writer", "epoch-writer", "matcher", "wake-up-timer", "VM Thread");
+            Set.of(JOURNAL_WRITER_NAME, "epoch-writer", "matcher", "wake-up-timer", "VM Thread");
 
     private static final int CURRENT_THREAD = 0;
     private static final int SCHED_OTHER = 0;
@@ -77,18 +79,18 @@ public final class ThreadScheduler {
         try {
             ThreadScheduler scheduler = new ThreadScheduler();
             scheduler.setSlice(CURRENT_THREAD, sliceNs);
-            findOrderPathThreads().forEach(threadId -> scheduler.setSlice(threadId, sliceNs));
+            findThreadIds(ORDER_PATH_THREAD_NAMES).forEach(threadId -> scheduler.setSlice(threadId, sliceNs));
         } catch (LastErrorException | LinkageError e) {
             LOG.warn("cannot set the time slices of the order path, which can raise tail latency: {}", e.toString());
         }
     }
 
-    private static List<Integer> findOrderPathThreads() {
+    static List<Integer> findThreadIds(Set<String> threadNames) {
         List<Integer> threadIds = new ArrayList<>();
         String[] names = new File("/proc/self/task").list();
         for (String name : names == null ? new String[0] : names) {
             try {
-                if (ORDER_PATH_THREAD_NAMES.contains(Files.readString(Path.of("/proc/self/task", name, "comm"))
+                if (threadNames.contains(Files.readString(Path.of("/proc/self/task", name, "comm"))
                         .strip())) {
                     threadIds.add(Integer.parseInt(name));
                 }

@@ -11,13 +11,16 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CpuAffinityTest {
-    private static final CpuPlan ONE_DEDICATED_CPU = new CpuPlan(1, 1, false);
+    private static final CpuPlan ONE_DEDICATED_CPU = new CpuPlan(1, 1, false, 0);
     private static final String LOCK_DIRECTORY_PROPERTY = "java.io.tmpdir";
 
     private final List<Integer> allCpus = readThreadCpus();
@@ -74,14 +77,36 @@ class CpuAffinityTest {
             try (affinity) {
                 affinity.pinCurrentThread();
 
-                List<Integer> workerCpus = CompletableFuture.supplyAsync(
-                                CpuAffinityTest::readThreadCpus, platform.createExecutor("late"))
-                        .join();
+                List<Integer> workerCpus = readThreadCpus(platform.createExecutor("late"));
 
                 assertThat(workerCpus).doesNotContainAnyElementsOf(readThreadCpus());
             } finally {
                 affinity.restoreProcess();
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void shouldReserveTheLastCpusForJournalWriters(int journalCpuCount) {
+        assumeThat(allCpus).hasSizeGreaterThan(journalCpuCount + 1);
+        int writerIndex = allCpus.size() - journalCpuCount;
+        try (SystemPlatform platform = new SystemPlatform()) {
+            Executor writer = platform.createExecutor("journal-writer");
+            Executor compressor = platform.createExecutor("compressor");
+            CpuAffinity affinity = CpuAffinity.confineProcess(new CpuPlan(1, 1, false, journalCpuCount));
+            try (affinity) {
+                // A thread has its name in the kernel once it has run a task.
+                assertThat(readThreadCpus(writer)).doesNotContain(allCpus.get(writerIndex));
+
+                affinity.pinJournalWriters();
+
+                assertThat(readThreadCpus(writer)).containsExactly(allCpus.get(writerIndex));
+                assertThat(readThreadCpus(compressor)).isEqualTo(allCpus.subList(0, writerIndex - 1));
+            } finally {
+                affinity.restoreProcess();
+            }
+            assertThat(readThreadCpus(writer)).isEqualTo(allCpus);
         }
     }
 
@@ -107,6 +132,11 @@ class CpuAffinityTest {
                         PinnedProcess.class.getName())
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
+    }
+
+    private static List<Integer> readThreadCpus(Executor executor) {
+        return CompletableFuture.supplyAsync(CpuAffinityTest::readThreadCpus, executor)
+                .join();
     }
 
     private static List<Integer> readThreadCpus() {

@@ -1,9 +1,11 @@
 package com.wakefield.wex.server.cpu;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.cluster.NodeCounts;
+import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.config.cluster.NodePlanner;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -37,6 +39,27 @@ class CpuPlanTest {
                 new NodeCounts(partitionCount, gatewayCount, 2, List.of(2), 1), List.of(LOOPBACK), 7000);
 
         assertThat(CpuPlan.forHost(nodes, LOOPBACK, 32).dedicatedCpuCount()).isEqualTo(expectedCpuCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 6, 0", "1, 7, 0", "1, 8, 1", "1, 32, 1", "2, 11, 0", "2, 12, 1", "2, 13, 2", "2, 32, 2"})
+    void shouldReserveJournalCpusOnlyIfEnoughSharedOnesRemain(int partitionCount, int cpuCount, int expectedCount) {
+        List<NodeConfig> nodes =
+                NodePlanner.planNodes(new NodeCounts(partitionCount, 1, 1, List.of(1)), List.of(LOOPBACK), 7000);
+
+        assertThat(CpuPlan.forHost(nodes, LOOPBACK, cpuCount).journalCpuCount()).isEqualTo(expectedCount);
+    }
+
+    @Test
+    void shouldReserveAJournalCpuOnlyOnHostsWithAReplica() {
+        List<NodeConfig> nodes =
+                NodePlanner.planNodes(new NodeCounts(1, 1, 1, List.of(1)), List.of("a", "b", "c", "d", "e", "f"), 7000);
+
+        assertThat(nodes)
+                .filteredOn(node -> node.kind().isOnOrderPath())
+                .extracting(node -> tuple(
+                        node.kind(), CpuPlan.forHost(nodes, node.host(), 4).journalCpuCount()))
+                .containsOnly(tuple(NodeKind.REPLICA, 1), tuple(NodeKind.GATEWAY, 0));
     }
 
     @Test
