@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /** A node's counters and gauges at one time. */
-final class Metrics implements MetricSink {
+public final class Metrics implements MetricSink {
     /** One series. {@code labels} alternate between names and values. */
     record Metric(String name, String help, boolean counter, double value, List<String> labels) {}
 

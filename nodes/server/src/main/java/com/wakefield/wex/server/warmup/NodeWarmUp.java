@@ -1,5 +1,6 @@
 package com.wakefield.wex.server.warmup;
 
+import com.wakefield.wex.admin.activity.ActivityMeter;
 import com.wakefield.wex.client.TradingSession;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.cluster.NodeConfig;
@@ -61,7 +62,7 @@ public record NodeWarmUp(ClusterConfig config, NodeConfig node, Path dataDirecto
         ClassPreloader.initializePackages(
                 switch (node.kind()) {
                     case REPLICA -> new Class<?>[] {ReplicaNode.class, StateMachine.class, MatchingEngine.class};
-                    case GATEWAY -> new Class<?>[] {GatewayNode.class};
+                    case GATEWAY -> new Class<?>[] {GatewayNode.class, ActivityMeter.class};
                     case FIX_GATEWAY -> new Class<?>[] {FixGatewayNode.class, StateMachine.class};
                     case PUBLISHER, RELAY ->
                         new Class<?>[] {PublisherNode.class, StateMachine.class, MatchingEngine.class};

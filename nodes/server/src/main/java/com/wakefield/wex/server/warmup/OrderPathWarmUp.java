@@ -40,6 +40,8 @@ public final class OrderPathWarmUp {
     /** Enough for deep books, and for the compilation of code that one request in a hundred runs. */
     static final int MIN_REPORT_COUNT = 500_000;
 
+    private static final long SCRAPE_INTERVAL_NS = MILLISECONDS.toNanos(250);
+
     private static final String SNAPSHOT_INTERVAL_BYTES = Integer.toString(1 << 20);
 
     private final SplittableRandom random = new SplittableRandom(1);
@@ -132,6 +134,7 @@ public final class OrderPathWarmUp {
     private void runUntilCompiled(Duration startTimeout) {
         WarmUpRounds rounds = new WarmUpRounds(clientLoop.getClock());
         sendFirstRequests(startTimeout);
+        clientLoop.createTimer(nodes::collectMetrics).scheduleRepeating(SCRAPE_INTERVAL_NS);
         for (int cycle = 0; cycle < FAULT_CYCLE_COUNT; cycle++) {
             rounds.runRound(() -> runIterationWithFault(nodes::startHandovers));
             nodes.restartPrimaries();

@@ -9,6 +9,7 @@ import com.wakefield.wex.marketdata.PublisherNode;
 import com.wakefield.wex.marketdata.RelayNode;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.replication.segment.LogSizes;
+import com.wakefield.wex.server.monitor.Metrics;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.disk.Disk;
@@ -68,6 +69,11 @@ final class WarmUpNodes implements AutoCloseable {
                 nodes.get(index).loop().runOnce(0);
             }
         }
+    }
+
+    /** A scrape runs on the node's loop, where linking its code would delay orders by about 10 ms. */
+    void collectMetrics() {
+        nodes.forEach(running -> running.node().collectMetrics(new Metrics()));
     }
 
     void pauseAnyNode(RandomGenerator random, long endNs) {

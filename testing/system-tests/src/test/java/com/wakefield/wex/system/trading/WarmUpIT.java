@@ -28,7 +28,7 @@ class WarmUpIT extends SystemTestBase {
 
     /** Monitoring and administration run beside the order path, and no acknowledgement waits for them. */
     private static final String ORDER_PATH_CLASS =
-            "(?:org\\.HdrHistogram|com\\.wakefield\\.wex\\.(?:matching|partition|replication|gateway|transport))\\.[\\w.$]+";
+            "(?:org\\.HdrHistogram|com\\.wakefield\\.wex\\.(?:matching|partition|replication|gateway|transport|admin\\.activity))\\.[\\w.$]+";
 
     private static final Pattern CLASS_LOAD = Pattern.compile("^(" + ORDER_PATH_CLASS + ") source: ");
 
