@@ -26,6 +26,9 @@ test=testsupport.FlushPolicyTest#shouldHoldOutputBackForLessThanTheQueueLimitAtA
 test=testsupport.FlushPolicyTest#shouldCombineWritesOfManyConnectionsOnAFastNetwork \
   define_mutation never-write-held-output FlushScheduler \
   'deadlineNs = Math.min(deadlineNs, dueNs);' ''
+test=testsupport.FlushOrderTest#shouldWriteAMessageWithinTwoMillisecondsWhileLargeBatchesSaturateTheLoop \
+  define_mutation rank-writes-by-total-wait ConnectionOutput \
+  'bytesSinceLastWrite * ageNs * ageNs * ageNs' 'bytesSinceLastWrite * ageNs'
 test=testsupport.ArrivalEstimatorTest#shouldKeepTheAgeOfWhatFollowsAFullCongestionWindowOnce \
   define_mutation date-input-behind-a-congestion-window-anew ArrivalEstimator \
   'if (awaitsRefill) {' 'if (false) {'

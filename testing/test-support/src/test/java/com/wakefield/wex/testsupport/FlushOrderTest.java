@@ -80,6 +80,23 @@ class FlushOrderTest {
     }
 
     @Test
+    void shouldWriteAMessageWithinTwoMillisecondsWhileLargeBatchesSaturateTheLoop() {
+        connect(CONNECTION_COUNT);
+        List<RecordingHandler> busyClients = clients.subList(1, CONNECTION_COUNT);
+        process.getLoop().addAgent(nowNs -> {
+            busyClients.forEach(client -> client.sendText("x".repeat(400)));
+            return 1;
+        });
+        process.execute(() -> {});
+        simulation.runFor(Duration.ofMillis(20));
+
+        process.execute(() -> clients.get(0).sendText("x".repeat(100)));
+        simulation.runFor(Duration.ofMillis(2));
+
+        assertThat(listWrites()).contains(0);
+    }
+
+    @Test
     void shouldWriteALongBacklogInLargeButBoundedParts() {
         connect(640);
 

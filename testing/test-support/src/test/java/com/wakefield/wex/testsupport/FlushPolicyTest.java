@@ -119,7 +119,7 @@ class FlushPolicyTest {
     }
 
     @Test
-    void shouldWriteAQuietConnectionAPrioritizedOneAndALargeBatchAtOnceUnderLoad() {
+    void shouldWriteAQuietConnectionAndALargeBatchAtOnceAndALinkWithin240MicrosecondsUnderLoad() {
         connect("server", NEAR_LATENCY_NS, 40);
         RecordingHandler quiet = links.get(0).client;
         RecordingHandler prioritized = links.get(1).client;
@@ -129,6 +129,19 @@ class FlushPolicyTest {
         assertThat(isHeldBack(quiet, "first")).isFalse();
         assertThat(isHeldBack(quiet, "second")).isTrue();
         assertThat(isHeldBack(quiet, "x".repeat(32 * 1024))).isFalse();
+        assertThat(isHeldBack(prioritized, "first")).isFalse();
+        assertThat(isHeldBack(prioritized, "x".repeat(8 * 1024))).isTrue();
+        simulation.runFor(Duration.ofNanos(200_000));
+        assertThat(prioritized.connection.getPendingBytes()).isZero();
+    }
+
+    @Test
+    void shouldWriteALinkAtOnceBesideAFewBusyConnections() {
+        connect("server", NEAR_LATENCY_NS, 2);
+        RecordingHandler prioritized = links.get(0).client;
+        prioritized.connection.prioritize();
+        countWrites(clientProcess, getClients().subList(1, 2));
+
         assertThat(isHeldBack(prioritized, "first")).isFalse();
         assertThat(isHeldBack(prioritized, "second")).isFalse();
     }

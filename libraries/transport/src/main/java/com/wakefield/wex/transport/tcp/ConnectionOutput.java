@@ -15,7 +15,7 @@ public final class ConnectionOutput {
 
     /** The highest priority first. */
     static final Comparator<ConnectionOutput> WRITE_ORDER =
-            (left, right) -> Long.compare(right.priority, left.priority);
+            (left, right) -> Double.compare(right.priority, left.priority);
 
     /** Output that misses its turn waits about this much longer. */
     private static final long DEFERRAL_NS = MICROSECONDS.toNanos(100);
@@ -43,7 +43,7 @@ public final class ConnectionOutput {
     private long writeCount;
     private long lastWriteNs = IMMEDIATELY;
     private long firstClaimNs;
-    private long priority;
+    private double priority;
     private long networkDelayNs;
     private long lowestRoundTripNs;
 
@@ -185,13 +185,18 @@ public final class ConnectionOutput {
             return IMMEDIATELY;
         }
         FlushPolicy policy = group.getPolicy();
-        long dueNs = lastWriteNs + policy.computeIntervalNs(bytesSinceLastWrite, networkDelayNs, lowestRoundTripNs);
+        long intervalNs = policy.computeIntervalNs(bytesSinceLastWrite, networkDelayNs, lowestRoundTripNs);
+        long dueNs = lastWriteNs + Math.max(intervalNs, group.computeMinIntervalNs());
         return networkDelayNs == 0 ? dueNs : policy.alignToBurst(Math.max(dueNs, firstClaimNs), networkDelayNs);
     }
 
-    /** Sets the key of {@link #WRITE_ORDER} to the total wait of the pending bytes if they were deferred once more. */
+    /**
+     * Sets the key of {@link #WRITE_ORDER} to the pending bytes times the cube of their age after one more deferral.
+     * With a lower power, the large batches of a saturated loop overtake a single message for milliseconds.
+     */
     void updatePriority() {
-        priority = bytesSinceLastWrite * ((scheduler.getNowNs() - firstClaimNs) / 2 + DEFERRAL_NS);
+        long ageNs = scheduler.getNowNs() - firstClaimNs + DEFERRAL_NS;
+        priority = (double) bytesSinceLastWrite * ageNs * ageNs * ageNs;
     }
 
     void runScheduledFlush() {

@@ -23,6 +23,12 @@ final class FlushPolicy {
     /** Even a short message on a prioritized link, such as an acknowledgement, has many orders waiting for it. */
     private static final long MIN_PRIORITIZED_BATCH_LENGTH = 1_000;
 
+    /** The interval of a prioritized link if the writes of the other connections took all of the thread's time. */
+    private static final long FULL_LOAD_LINK_INTERVAL_NS = MICROSECONDS.toNanos(1_300);
+
+    /** A longer interval would save little, and every order waits for it. */
+    private static final long MAX_LINK_INTERVAL_NS = MICROSECONDS.toNanos(220);
+
     /** From this load on, the intervals are several times as long as the shortest sleep. */
     private static final double HIGH_LOAD = 0.18;
 
@@ -71,6 +77,11 @@ final class FlushPolicy {
 
     boolean hasHighLoad() {
         return load >= HIGH_LOAD;
+    }
+
+    /** Returns the least interval of the prioritized links that share a thread with this policy's connections. */
+    long computeLinkIntervalNs() {
+        return Math.min(MAX_LINK_INTERVAL_NS, (long) (load * FULL_LOAD_LINK_INTERVAL_NS) - IDLE_ALLOWANCE_NS);
     }
 
     /**

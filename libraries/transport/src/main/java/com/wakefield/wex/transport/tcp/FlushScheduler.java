@@ -12,11 +12,11 @@ import java.util.function.Consumer;
  * connections come first and have their own policy, so the many sessions of a gateway do not delay its few links.
  *
  * <p>All input waits while the loop writes. So the other connections get a time slice of each iteration, in the order
- * of their messages' total wait, and the rest of them wait for the next. See journal/edge-latency.md.
+ * of the cost of their messages' wait, and the rest of them wait for the next. See journal/edge-tail.md.
  */
 public final class FlushScheduler {
     /** A few writes, and many times the cost of the poll that follows. */
-    private static final long MIN_SLICE_NS = MICROSECONDS.toNanos(25);
+    private static final long MIN_SLICE_NS = MICROSECONDS.toNanos(50);
 
     /** So few pending outputs are written as they become due, however slow the writes are. */
     private static final int MAX_UNRANKED_COUNT = 8;
@@ -50,7 +50,7 @@ public final class FlushScheduler {
     public int flushDueOutputs(long workNs) {
         deadlineNs = Long.MAX_VALUE;
         return prioritizedGroup.flushDueOutputs(Long.MAX_VALUE)
-                + ordinaryGroup.flushDueOutputs(Math.max(MIN_SLICE_NS, workNs / 4));
+                + ordinaryGroup.flushDueOutputs(Math.max(MIN_SLICE_NS, workNs / 2));
     }
 
     boolean isLoopLate() {
@@ -78,6 +78,11 @@ public final class FlushScheduler {
 
         FlushPolicy getPolicy() {
             return policy;
+        }
+
+        /** Links would otherwise be written in every iteration, at the expense of the other connections' writes. */
+        long computeMinIntervalNs() {
+            return this == prioritizedGroup ? ordinaryGroup.policy.computeLinkIntervalNs() : 0;
         }
 
         void scheduleFlush(ConnectionOutput output) {
