@@ -6,6 +6,7 @@ import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.client.TradingSession;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.accounts.AccessProtocol;
+import com.wakefield.wex.config.accounts.Account;
 import com.wakefield.wex.config.cluster.ClusterSettings;
 import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.cluster.NodeCounts;
@@ -25,6 +26,7 @@ import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -56,9 +58,12 @@ final class SimulatedSurge {
         List<Endpoint> gateways = config.getNodes(NodeKind.GATEWAY).stream()
                 .map(gateway -> gateway.getEndpoint(Service.ORDER))
                 .toList();
-        config.getAccounts(AccessProtocol.NATIVE)
-                .forEach(account -> sessions.add(new TradingSession(
-                        loop, new SessionOptions(gateways, account.credentials(), config.tradingDay()), report -> {})));
+        for (Account account : config.getAccounts(AccessProtocol.NATIVE)) {
+            List<Endpoint> endpoints = new ArrayList<>(gateways);
+            Collections.rotate(endpoints, account.session());
+            sessions.add(new TradingSession(
+                    loop, new SessionOptions(endpoints, account.credentials(), config.tradingDay()), report -> {}));
+        }
     }
 
     public static void main(String[] arguments) {
