@@ -99,7 +99,7 @@ public final class TestReplica implements ReplicaListener {
             process.getLoop()
                     .setNodeIdentity(
                             new NodeIdentity(host.getName(), options.get().day().toString(), TestReplicaSet.SET_NAME));
-            new DataDirectory(getDisk(), getDataRoot(), "replica", TestReplicaSet.LOG_SIZES)
+            new DataDirectory(getDisk(), getDataRoot(), "replica", options.get().logSizes())
                     .prepareForReplica(options.get().getDataIdentity(), (disk, sizes) -> journalOrigin);
             replica = new Replica<>(
                     process.getLoop(),
@@ -188,7 +188,7 @@ public final class TestReplica implements ReplicaListener {
     }
 
     public List<String> findDamagedSubjects() {
-        return StorageVerifier.verifyDirectory(getDisk(), TestReplicaSet.LOG_SIZES).stream()
+        return StorageVerifier.verifyDirectory(getDisk(), options.get().logSizes()).stream()
                 .filter(StorageVerifier.Finding::damaged)
                 .map(StorageVerifier.Finding::subject)
                 .toList();
@@ -196,7 +196,8 @@ public final class TestReplica implements ReplicaListener {
 
     /** Returns the ID of each input in the intact prefix of a log on disk. */
     public List<Long> readInputIds(LogKind kind) {
-        try (SegmentFiles files = new SegmentFiles(getDisk(), kind, TestReplicaSet.LOG_SIZES)) {
+        try (SegmentFiles files =
+                new SegmentFiles(getDisk(), kind, options.get().logSizes())) {
             return readInputIds(files);
         }
     }

@@ -44,6 +44,10 @@ public final class TestReplicaSet implements AutoCloseable {
     }
 
     public TestReplicaSet(long seed, boolean syncBeforeAck, long snapshotIntervalBytes) {
+        this(seed, syncBeforeAck, snapshotIntervalBytes, LOG_SIZES);
+    }
+
+    public TestReplicaSet(long seed, boolean syncBeforeAck, long snapshotIntervalBytes, LogSizes logSizes) {
         simulation = new Simulation(seed);
         List<Endpoint> endpoints =
                 Stream.of("a", "b", "c").map(host -> new Endpoint(host, 9000)).toList();
@@ -59,7 +63,7 @@ public final class TestReplicaSet implements AutoCloseable {
                             "secret",
                             syncBeforeAck,
                             snapshotIntervalBytes,
-                            LOG_SIZES,
+                            logSizes,
                             0)));
         }
         replicas.forEach(TestReplica::start);
@@ -117,6 +121,18 @@ public final class TestReplicaSet implements AutoCloseable {
             savedInputIds.add(appendInput(primary));
             waitUntil(() -> primary.getAppliedPosition() == primary.getEndPosition());
         }
+    }
+
+    /** Journals {@code inputsPerMs} inputs in each millisecond, and waits only for the last. */
+    public void saveInputsAtRate(int inputsPerMs, int durationMs) {
+        Replica<?> primary = waitForPrimary().getReplica();
+        for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
+            for (int count = 0; count < inputsPerMs; count++) {
+                savedInputIds.add(appendInput(primary));
+            }
+            simulation.runFor(Duration.ofMillis(1));
+        }
+        waitUntil(() -> primary.getAppliedPosition() == primary.getEndPosition());
     }
 
     /** Crashes the primary after it has synced inputs that no backup gets, and returns the image of its disk. */

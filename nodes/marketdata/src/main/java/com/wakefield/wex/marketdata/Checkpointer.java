@@ -180,7 +180,8 @@ final class Checkpointer {
         int length = copyState(header);
         long pauseNs = loop.getClock().getMonotonicNs() - startNs;
         LOG.info("{}: checkpoint of {} bytes took {} ms", node.name(), length, NANOSECONDS.toMillis(pauseNs));
-        writeCheckpoint(output -> writeCopy(output, length), () -> earliestSaveNs = startNs + SPACING_FACTOR * pauseNs);
+        writeCheckpoint(
+                header, output -> writeCopy(output, length), () -> earliestSaveNs = startNs + SPACING_FACTOR * pauseNs);
     }
 
     private int copyState(Header header) {
@@ -232,7 +233,7 @@ final class Checkpointer {
                         start.engine(),
                         header.cursor().position(),
                         () -> writeCheckpoint(
-                                output -> file.write(output, header, start.engine()), this::finishReplay)));
+                                header, output -> file.write(output, header, start.engine()), this::finishReplay)));
     }
 
     private CheckpointFile.Contents loadReplayedEngine() {
@@ -246,8 +247,8 @@ final class Checkpointer {
     }
 
     /** Replaces the checkpoint once the ITCH messages before it are durable. {@code onEnd} also follows a failure. */
-    private void writeCheckpoint(ChecksummedFiles.ContentWriter contents, Runnable onEnd) {
-        itchFeed.sync(() -> runOnWorker(isDiscarding ? () -> {} : () -> replaceFile(contents), onEnd));
+    private void writeCheckpoint(Header header, ChecksummedFiles.ContentWriter contents, Runnable onEnd) {
+        itchFeed.sync(header.itch(), () -> runOnWorker(isDiscarding ? () -> {} : () -> replaceFile(contents), onEnd));
     }
 
     private void replaceFile(ChecksummedFiles.ContentWriter contents) {

@@ -126,6 +126,11 @@ public final class PublisherNode implements ManagedNode {
         interim = new InterimMatcher(loop, pacedDisk, followerOptions, minPosition, reader, new InterimListener());
     }
 
+    /** Keeps the last {@code length} bytes of the ITCH log in memory throughout a surge. */
+    public void setDeferredItchLength(long length) {
+        itchFeed.setDeferredLength(length);
+    }
+
     /** Also serves {@code session}. Its logins run {@code onLogin}, and wait until another thread has completed it. */
     public void serveUnfinishedSession(UnfinishedSession session, Runnable onLogin) {
         itchFeed.serveUnfinishedSession(session, onLogin);

@@ -33,13 +33,27 @@ final class MemoryPlan {
     /** On a machine that is smaller than {@link #BASE_BYTES}, the orders may still take one part in this many. */
     private static final int MIN_SHARE_DIVISOR = 8;
 
+    /** Several nodes may share a machine, so each defers at most one part in this many of the spare memory. */
+    private static final int DEFERRED_SHARE_DIVISOR = 32;
+
+    /** A snapshot waits for its output, so this limits what a start replays. */
+    private static final long MAX_DEFERRED_BYTES = 4L << 30;
+
     private MemoryPlan() {}
 
     /** Uses the memory of this machine, or the limit of this process's control group if that is lower. */
     static ClusterConfig fitToMachine(ClusterConfig config) {
-        long memoryBytes =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        return config.withSettings(fitSettings(config.settings(), memoryBytes));
+        return config.withSettings(fitSettings(config.settings(), getMemoryBytes()));
+    }
+
+    /** Returns how many bytes of a replica's output log, or of a publisher's ITCH log, a surge keeps in memory. */
+    static long computeDeferredBytes(ClusterSettings settings) {
+        return computeDeferredBytes(settings, getMemoryBytes());
+    }
+
+    static long computeDeferredBytes(ClusterSettings settings, long memoryBytes) {
+        long spareBytes = Math.max(0, memoryBytes - BASE_BYTES - BYTES_PER_ORDER * settings.maxOpenOrders());
+        return Math.min(MAX_DEFERRED_BYTES, spareBytes / DEFERRED_SHARE_DIVISOR);
     }
 
     static ClusterSettings fitSettings(ClusterSettings settings, long memoryBytes) {
@@ -54,5 +68,9 @@ final class MemoryPlan {
                 memoryBytes,
                 orderCount);
         return SettingsTable.replaceValue(settings, "max_open_orders", Long.toString(orderCount));
+    }
+
+    private static long getMemoryBytes() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     }
 }

@@ -293,7 +293,8 @@ final class NodeRunner {
                         createStartConditions(),
                         MemoryPlan.fitToMachine(startConfig),
                         nodeConfig,
-                        LogSizes.DEFAULTS,
+                        LogSizes.DEFAULTS.withDeferredOutputLength(
+                                MemoryPlan.computeDeferredBytes(startConfig.settings())),
                         matcherExecutor);
             case GATEWAY -> new GatewayNode(loop, startConfig, nodeConfig);
             case FIX_GATEWAY -> new FixGatewayNode(loop, disk, createStartConditions(), startConfig, nodeConfig);
@@ -316,6 +317,7 @@ final class NodeRunner {
                 Stream.concat(directories.stream(), missingDayDisk.stream()).toList(),
                 startConfig,
                 nodeConfig);
+        publisher.setDeferredItchLength(MemoryPlan.computeDeferredBytes(startConfig.settings()));
         publisher.startInterimBooks(PartitionState::readMatcher);
         earlierSessionJob
                 .startIfNeeded(directories, nodeConfig.partition())

@@ -14,4 +14,11 @@ class MemoryPlanTest {
 
         assertThat(settings.maxOpenOrders()).isEqualTo(expectedOrderCount);
     }
+
+    @ParameterizedTest
+    @CsvSource({"4096, 0", "8192, 88", "32768, 856", "262144, 4096"})
+    void shouldDeferWritesOnlyInMemoryThatTheOrdersDoNotNeed(long memoryMib, long expectedMib) {
+        assertThat(MemoryPlan.computeDeferredBytes(ClusterSettings.DEFAULTS, memoryMib << 20) >> 20)
+                .isEqualTo(expectedMib);
+    }
 }

@@ -77,9 +77,6 @@ final class LogMaintainer {
         switch (frame.getType()) {
             case RepairRequestDecoder.TEMPLATE_ID -> {
                 RepairRequestDecoder request = frame.decode(new RepairRequestDecoder());
-                if (request.log() == LogKind.OUTPUT) {
-                    storage.getOutputLog().requestWrite(request.position() + 1);
-                }
                 getRepairer(request.log()).onRequest(connection, request);
             }
             case RepairResponseDecoder.TEMPLATE_ID -> {

@@ -79,7 +79,11 @@ final class SnapshotTransfer<S extends StateMachine> {
      */
     void poll() {
         Download current = download;
-        if (current == null || current.started || !storage.isIdle()) {
+        if (current == null || current.started) {
+            return;
+        }
+        if (!storage.isIdle()) {
+            storage.getOutputLog().requestWrite();
             return;
         }
         current.started = true;

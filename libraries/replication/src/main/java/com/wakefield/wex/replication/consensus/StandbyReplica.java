@@ -202,6 +202,8 @@ public final class StandbyReplica<S extends StateMachine> implements Agent, Auto
         } else if (storage.isIdle()) {
             phase = Phase.SAVING_SNAPSHOT;
             storage.getSnapshotter().saveLiveState(getStateMachine(), () -> phase = Phase.STOPPED);
+        } else {
+            storage.getOutputLog().requestWrite();
         }
     }
 

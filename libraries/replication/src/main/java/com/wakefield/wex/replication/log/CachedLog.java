@@ -12,6 +12,7 @@ import com.wakefield.wex.transport.Worker;
 import com.wakefield.wex.transport.disk.Disk;
 import com.wakefield.wex.transport.node.BackgroundFailures;
 import com.wakefield.wex.transport.node.BackgroundFailures.Job;
+import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -41,7 +42,7 @@ public abstract class CachedLog implements AutoCloseable {
         this.sizes = sizes;
         this.failures = failures;
         this.ioWorker = loop.createWorker(kind == LogKind.JOURNAL ? "journal-io" : "output-io");
-        this.workerFiles = new SegmentFiles(pacedDirectory);
+        this.workerFiles = openFiles();
         this.loopFiles = new SegmentFiles(directory);
         this.cache = cache;
         this.chunkLength = cache.getChunkLength();
@@ -60,7 +61,19 @@ public abstract class CachedLog implements AutoCloseable {
 
     /** Returns a separate, paced handle on the files, for a worker thread. */
     public final SegmentFiles openFiles() {
-        return new SegmentFiles(pacedDirectory);
+        SegmentFiles files = new SegmentFiles(pacedDirectory);
+        files.setUnwrittenRecords(this::tryReadUnwritten);
+        return files;
+    }
+
+    /** See {@link SegmentFiles.UnwrittenRecords}. Any thread may call this. */
+    boolean tryReadUnwritten(ByteBuffer destination, long position) {
+        return false;
+    }
+
+    /** Returns the end of the unwritten records that {@link #openFiles} reads from memory, or 0. */
+    public long getUnwrittenEndPosition() {
+        return 0;
     }
 
     /**

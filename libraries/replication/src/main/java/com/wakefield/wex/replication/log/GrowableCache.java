@@ -1,13 +1,16 @@
 package com.wakefield.wex.replication.log;
 
+import static java.util.Objects.requireNonNull;
+
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.replication.segment.LogSizes;
 import com.wakefield.wex.replication.segment.RecordBuffer;
 import com.wakefield.wex.transport.Worker;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 
 /** The output log's cache. It grows while unwritten records accumulate, and shrinks when they have been written. */
 final class GrowableCache implements RecordCache {
@@ -20,9 +23,16 @@ final class GrowableCache implements RecordCache {
     private final int chunkLength;
     private final int chunkShift;
     private final int minChunkCount;
-    private final List<RecordBuffer> chunks = new ArrayList<>();
+
+    /** A ring of the chunks in use, by their index in the log. Workers read it too. */
+    private final AtomicReferenceArray<@Nullable RecordBuffer> chunks;
+
+    /** Held while a worker copies from a chunk, and while one is freed. */
+    private final Object freeLock = new Object();
+
     private final Deque<RecordBuffer> spareChunks = new ArrayDeque<>();
     private long firstChunkIndex;
+    private int usedChunkCount;
     private boolean resizing;
 
     GrowableCache(LogSizes sizes) {
@@ -30,6 +40,7 @@ final class GrowableCache implements RecordCache {
         this.chunkLength = Math.min(MAX_CHUNK_LENGTH, sizes.cacheLength() / 2);
         this.chunkShift = Integer.numberOfTrailingZeros(chunkLength);
         this.minChunkCount = sizes.cacheLength() / chunkLength + 1 + SPARE_CHUNK_COUNT;
+        this.chunks = new AtomicReferenceArray<>((int) (getCapacity() / chunkLength) + 2);
         while (spareChunks.size() < minChunkCount) {
             spareChunks.push(RecordCache.allocateChunk(chunkLength));
         }
@@ -42,28 +53,45 @@ final class GrowableCache implements RecordCache {
 
     @Override
     public RecordBuffer getChunk(long position) {
-        return chunks.get((int) ((position >>> chunkShift) - firstChunkIndex));
+        return requireNonNull(chunks.get(getSlot(position >>> chunkShift)));
     }
 
     @Override
-    public int getCapacity() {
-        return sizes.outputBacklogLength();
+    public long getCapacity() {
+        return sizes.outputBacklogLength() + sizes.deferredOutputLength();
+    }
+
+    /**
+     * Copies the bytes from {@code position} to the end of its chunk, on any thread. They may be stale or torn, so the
+     * caller must check each record's position and checksum.
+     */
+    void copyRecords(long position, ByteBuffer destination) {
+        int offset = (int) position & (chunkLength - 1);
+        int length = Math.min(destination.remaining(), chunkLength + LogRecord.MAX_LENGTH - offset);
+        synchronized (freeLock) {
+            RecordBuffer chunk = chunks.get(getSlot(position >>> chunkShift));
+            if (chunk != null) {
+                chunk.getBuffer().getBytes(offset, destination, length);
+            }
+        }
     }
 
     /** Returns the chunk for a new record at {@code endPosition}, and recycles those that are no longer cached. */
     RecordBuffer claimChunk(long endPosition, long writtenPosition) {
         long chunkIndex = endPosition >>> chunkShift;
-        if (chunkIndex >= firstChunkIndex + chunks.size()) {
+        if (chunkIndex >= firstChunkIndex + usedChunkCount) {
             recycleChunks(endPosition, writtenPosition);
-            chunks.add(spareChunks.isEmpty() ? RecordCache.allocateChunk(chunkLength) : spareChunks.pop());
+            chunks.set(
+                    getSlot(chunkIndex),
+                    spareChunks.isEmpty() ? RecordCache.allocateChunk(chunkLength) : spareChunks.pop());
+            usedChunkCount++;
         }
         return getChunk(endPosition);
     }
 
     /** Discards all records. The next one starts at {@code endPosition}. */
     void reset(long endPosition) {
-        spareChunks.addAll(chunks);
-        chunks.clear();
+        recycleChunksBefore(Long.MAX_VALUE);
         firstChunkIndex = endPosition >>> chunkShift;
     }
 
@@ -73,7 +101,7 @@ final class GrowableCache implements RecordCache {
             return;
         }
         recycleChunks(endPosition, writtenPosition);
-        int chunkCount = chunks.size() + spareChunks.size();
+        int chunkCount = usedChunkCount + spareChunks.size();
         if (spareChunks.size() < SPARE_CHUNK_COUNT) {
             resizing = true;
             worker.submit(() -> RecordCache.allocateChunk(chunkLength), chunk -> {
@@ -82,18 +110,19 @@ final class GrowableCache implements RecordCache {
             });
         } else if (chunkCount > minChunkCount && spareChunks.size() > 2 * SPARE_CHUNK_COUNT) {
             resizing = true;
-            worker.execute(spareChunks.removeLast()::free, () -> resizing = false);
+            RecordBuffer chunk = spareChunks.removeLast();
+            worker.execute(() -> freeChunk(chunk), () -> resizing = false);
         }
     }
 
     long getAllocatedLength() {
-        return (long) (chunks.size() + spareChunks.size()) * chunkLength;
+        return (long) (usedChunkCount + spareChunks.size()) * chunkLength;
     }
 
     @Override
     public void free() {
         reset(0);
-        spareChunks.forEach(RecordBuffer::free);
+        spareChunks.forEach(this::freeChunk);
         spareChunks.clear();
     }
 
@@ -101,9 +130,22 @@ final class GrowableCache implements RecordCache {
         long retainedPosition = Math.min(
                 endPosition - sizes.cacheLength() + LogRecord.MAX_LENGTH,
                 Math.max(writtenPosition, endPosition - getCapacity()));
-        while (!chunks.isEmpty() && firstChunkIndex < retainedPosition >> chunkShift) {
-            spareChunks.push(chunks.remove(0));
-            firstChunkIndex++;
+        recycleChunksBefore(retainedPosition >> chunkShift);
+    }
+
+    private void recycleChunksBefore(long chunkIndex) {
+        for (; usedChunkCount > 0 && firstChunkIndex < chunkIndex; usedChunkCount--) {
+            spareChunks.push(requireNonNull(chunks.getAndSet(getSlot(firstChunkIndex++), null)));
         }
+    }
+
+    private void freeChunk(RecordBuffer chunk) {
+        synchronized (freeLock) {
+            chunk.free();
+        }
+    }
+
+    private int getSlot(long chunkIndex) {
+        return (int) (chunkIndex % chunks.length());
     }
 }

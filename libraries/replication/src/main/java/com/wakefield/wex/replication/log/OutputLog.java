@@ -12,13 +12,15 @@ import com.wakefield.wex.transport.Worker;
 import com.wakefield.wex.transport.disk.Disk;
 import com.wakefield.wex.transport.disk.DiskFile.WriteMode;
 import com.wakefield.wex.transport.node.BackgroundFailures;
+import java.nio.ByteBuffer;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 
 /**
  * The records that the state machine derives from the journal. They are identical on every replica and can be derived
  * again from the last snapshot, so they are written in the background and synced only for a snapshot. The
- * {@link OutputPacer} can defer those writes, until the backlog is nearly full or a reader waits for them.
+ * {@link OutputPacer} can defer those writes, until the backlog is nearly full. Readers then get the records from
+ * memory.
  */
 public final class OutputLog extends CachedLog implements OutputAppender {
     /** Replicas derive these records at different times, so the version changes only with their content. */
@@ -30,18 +32,18 @@ public final class OutputLog extends CachedLog implements OutputAppender {
     private static final long MAX_EVICTION_INTERVAL_NS = MILLISECONDS.toNanos(500);
 
     private final GrowableCache cache;
-    private final OutputPacer pacer = new OutputPacer();
+    private final OutputPacer pacer;
     private final Worker writeWorker;
     private final Worker syncWorker;
     private final SegmentFiles writeFiles;
     private final RecordBuffer writeBuffer;
     private final int writeLength;
-    private final int maxBacklog;
-    private final int fullBacklog;
-    private final int maxDeferredBacklog;
+    private final long maxBacklog;
+    private final long fullBacklog;
+    private final long maxDeferredBacklog;
+    private volatile long writtenPosition;
     private long submittedPosition;
     private long awaitedPosition;
-    private long writeStartPosition;
     private long syncStartPosition;
     private long lastWriteNs;
     private long evictionPosition;
@@ -55,15 +57,16 @@ public final class OutputLog extends CachedLog implements OutputAppender {
     private OutputLog(EventLoop loop, Disk disk, LogSizes sizes, BackgroundFailures failures, GrowableCache cache) {
         super(loop, disk, LogKind.OUTPUT, sizes, failures, cache);
         this.cache = cache;
+        pacer = new OutputPacer(sizes.deferredOutputLength());
         writeWorker = loop.createWorker("output-writer");
         syncWorker = loop.createWorker("output-syncer");
         writeFiles = openFiles();
         writeFiles.setWriteMode(WriteMode.DIRECT);
         writeLength = cache.getChunkLength();
         writeBuffer = new RecordBuffer(writeLength);
-        maxBacklog = sizes.outputBacklogLength() - LogRecord.MAX_LENGTH;
+        maxBacklog = cache.getCapacity() - LogRecord.MAX_LENGTH;
         fullBacklog = maxBacklog - (sizes.ringLength() - LogRecord.MAX_LENGTH) / 2;
-        maxDeferredBacklog = sizes.outputBacklogLength() - sizes.ringLength();
+        maxDeferredBacklog = cache.getCapacity() - sizes.ringLength();
     }
 
     @Override
@@ -74,6 +77,8 @@ public final class OutputLog extends CachedLog implements OutputAppender {
             int batchLength = getCachedBatchLength(submittedPosition, position, writeLength);
             getChunk(submittedPosition).store(getLoopFiles(), getCacheOffset(submittedPosition), batchLength);
             submittedPosition += batchLength;
+            pacer.recordUnpacedWrite(submittedPosition);
+            writtenPosition = writing ? getWrittenPosition() : submittedPosition;
         }
         int cacheOffset = getCacheOffset(position);
         RecordBuffer chunk = cache.claimChunk(position, getWrittenPosition());
@@ -90,7 +95,21 @@ public final class OutputLog extends CachedLog implements OutputAppender {
 
     @Override
     public long getWrittenPosition() {
-        return writing ? writeStartPosition : submittedPosition;
+        return writtenPosition;
+    }
+
+    @Override
+    public long getUnwrittenEndPosition() {
+        return getEndPosition();
+    }
+
+    @Override
+    boolean tryReadUnwritten(ByteBuffer destination, long position) {
+        if (position < writtenPosition) {
+            return false;
+        }
+        cache.copyRecords(position, destination);
+        return true;
     }
 
     /** Returns the memory of the cache, in bytes. */
@@ -107,9 +126,14 @@ public final class OutputLog extends CachedLog implements OutputAppender {
         return getEndPosition() - getWrittenPosition() > fullBacklog;
     }
 
-    /** Returns the unwritten length as a fraction of that at which {@link #isBacklogFull} holds. */
+    /**
+     * Returns the unwritten length as a fraction of that at which {@link #isBacklogFull} holds, both less the budget of
+     * a surge.
+     */
     public double getBacklogRatio() {
-        return (double) (getEndPosition() - getWrittenPosition()) / fullBacklog;
+        long deferredLength = getSizes().deferredOutputLength();
+        return (double) Math.max(0, getEndPosition() - getWrittenPosition() - deferredLength)
+                / (fullBacklog - deferredLength);
     }
 
     /** Returns whether the backlog is full, and one write has taken longer than any may be postponed. */
@@ -133,9 +157,9 @@ public final class OutputLog extends CachedLog implements OutputAppender {
         syncWorker.execute(task, onComplete);
     }
 
-    /** Ends the deferral of the present records before {@code position}, for which a reader of the files waits. */
-    public void requestWrite(long position) {
-        awaitedPosition = Math.max(awaitedPosition, Math.min(position, getEndPosition()));
+    /** Ends the deferral of the present records, because the caller waits for them to be written. */
+    public void requestWrite() {
+        awaitedPosition = getEndPosition();
     }
 
     /** Starts a background write if one is due. */
@@ -143,20 +167,19 @@ public final class OutputLog extends CachedLog implements OutputAppender {
         long backlog = getEndPosition() - submittedPosition;
         cache.resize(getIoWorker(), getEndPosition(), getWrittenPosition());
         boolean isDue = backlog >= writeLength / 8 || (backlog > 0 && nowNs - lastWriteNs > MAX_WRITE_DELAY_NS);
-        if (!writing
-                && isDue
-                && (pacer.mayWrite(submittedPosition, getEndPosition())
-                        || backlog > maxDeferredBacklog
-                        || submittedPosition < awaitedPosition)) {
+        boolean isUrgent = backlog > maxDeferredBacklog || submittedPosition < awaitedPosition;
+        if (!writing && isDue && (pacer.mayWrite(nowNs, submittedPosition, getEndPosition()) || isUrgent)) {
             int length = getCachedBatchLength(submittedPosition, getEndPosition(), writeLength);
             writeBuffer
                     .getBuffer()
                     .putBytes(0, getChunk(submittedPosition).getBuffer(), getCacheOffset(submittedPosition), length);
-            writeStartPosition = submittedPosition;
             submittedPosition += length;
+            if (isUrgent) {
+                pacer.recordUnpacedWrite(submittedPosition);
+            }
             lastWriteNs = nowNs;
             writing = true;
-            writeWorker.execute(() -> writeBuffer.store(writeFiles, 0, length), () -> writing = false);
+            writeWorker.execute(() -> writeBuffer.store(writeFiles, 0, length), this::onWritten);
             evictDuringSurge(nowNs);
         }
     }
@@ -166,6 +189,8 @@ public final class OutputLog extends CachedLog implements OutputAppender {
         resetEndPosition(position);
         cache.reset(position);
         submittedPosition = position;
+        writtenPosition = writing ? getWrittenPosition() : position;
+        pacer.recordUnpacedWrite(position);
         syncStartPosition = position;
     }
 
@@ -173,6 +198,11 @@ public final class OutputLog extends CachedLog implements OutputAppender {
     public void close() {
         writeFiles.close();
         super.close();
+    }
+
+    private void onWritten() {
+        writing = false;
+        writtenPosition = submittedPosition;
     }
 
     /** At lower rates, compression deletes the raw files soon enough to keep the page cache from growing. */

@@ -3,8 +3,9 @@ package com.wakefield.wex.replication.log;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 /**
- * Decides when the output log may use the disk in a surge. Like a LEDBAT sender, it yields while the journal's syncs
- * take longer than their minimum, and it drains the resulting backlog gradually. See journal/disk-throttling.md.
+ * Decides when a log that is derived from the journal may use the disk. In a surge it waits until its backlog exceeds a
+ * budget. Beyond that, like a LEDBAT sender, it yields while the journal's syncs take longer than their minimum. A
+ * backlog drains gradually. See journal/deferred-writes.md.
  */
 public final class OutputPacer {
     private static final long MAX_QUEUEING_DELAY_NS = MICROSECONDS.toNanos(2_500);
@@ -14,14 +15,24 @@ public final class OutputPacer {
     /** A backlog is written this much faster than the log grows. */
     private static final int DRAIN_PERCENT = 150;
 
+    /** After a surge, a backlog also shrinks by one byte in this time, or 20 MB/s. */
+    private static final long DRAIN_NS_PER_BYTE = 50;
+
     /** The minimum rises by this fraction per sample, so that it follows a permanent change within a minute. */
     private static final int MINIMUM_GROWTH_DIVISOR = 1 << 16;
 
+    private final long deferredLength;
     private long smoothedSyncNs;
     private long minSyncNs = Long.MAX_VALUE / 2;
     private long writeLimitPosition;
     private long lastEndPosition;
+    private long lastCallNs;
     private boolean surging;
+
+    /** In a surge, the last {@code deferredLength} bytes of the log are not written. */
+    public OutputPacer(long deferredLength) {
+        this.deferredLength = deferredLength;
+    }
 
     /** Records the time from an append to the journal until its sync ended. */
     void recordSync(long latencyNs) {
@@ -34,18 +45,23 @@ public final class OutputPacer {
     }
 
     /** Returns whether a write may start at {@code submittedPosition}. */
-    boolean mayWrite(long submittedPosition, long endPosition) {
-        long growth = endPosition - lastEndPosition;
+    public boolean mayWrite(long nowNs, long submittedPosition, long endPosition) {
+        long creditLength = (endPosition - lastEndPosition) * DRAIN_PERCENT / 100
+                + (surging ? 0 : Math.max(0, nowNs - lastCallNs) / DRAIN_NS_PER_BYTE);
         lastEndPosition = endPosition;
-        if (!surging) {
-            writeLimitPosition = endPosition;
-            return true;
-        }
-        if (smoothedSyncNs - minSyncNs > MAX_QUEUEING_DELAY_NS) {
+        lastCallNs = nowNs;
+        if (surging
+                && (endPosition - submittedPosition <= deferredLength
+                        || smoothedSyncNs - minSyncNs > MAX_QUEUEING_DELAY_NS)) {
             writeLimitPosition = Math.min(writeLimitPosition, submittedPosition);
             return false;
         }
-        writeLimitPosition = Math.min(endPosition, writeLimitPosition + growth * DRAIN_PERCENT / 100);
+        writeLimitPosition = Math.min(endPosition, writeLimitPosition + creditLength);
         return submittedPosition < writeLimitPosition;
+    }
+
+    /** Records a write that did not wait for {@link #mayWrite}, so that later ones are not delayed for it. */
+    public void recordUnpacedWrite(long submittedPosition) {
+        writeLimitPosition = Math.max(writeLimitPosition, submittedPosition);
     }
 }

@@ -21,7 +21,7 @@ interface RecordCache {
     RecordBuffer getChunk(long position);
 
     /** Returns the greatest distance from the log's end at which an unwritten record is retained. */
-    int getCapacity();
+    long getCapacity();
 
     void free();
 
@@ -42,7 +42,7 @@ interface RecordCache {
         }
 
         @Override
-        public int getCapacity() {
+        public long getCapacity() {
             return length;
         }
 

@@ -158,15 +158,18 @@ public final class LogRepairer {
 
     public void onRequest(Connection connection, RepairRequestDecoder request) {
         long position = request.position();
-        long limitPosition = Math.min(request.limitPosition(), finalPosition.getAsLong());
+        long storedPosition = finalPosition.getAsLong();
+        long limitPosition = Math.min(
+                request.limitPosition(), position < storedPosition ? storedPosition : log.getUnwrittenEndPosition());
         if (position < 0) {
             throw new ProtocolException("position " + position + " is negative");
         }
         RecordBuffer records = responseBuffers.acquireBuffer();
         Function<SegmentFiles, Integer> task = files -> {
             int length = records.load(files, position, limitPosition);
-            boolean isDamaged =
-                    length == 0 && position < limitPosition && !records.isInsideRecord(files, position, limitPosition);
+            boolean isDamaged = length == 0
+                    && position < Math.min(limitPosition, storedPosition)
+                    && !records.isInsideRecord(files, position, limitPosition);
             return isDamaged ? DAMAGED : length;
         };
         log.readFiles(task, DAMAGED, length -> {

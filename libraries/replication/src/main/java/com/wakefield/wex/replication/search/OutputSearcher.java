@@ -1,7 +1,5 @@
 package com.wakefield.wex.replication.search;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.wakefield.wex.replication.log.OutputLog;
 import com.wakefield.wex.replication.segment.SegmentFiles;
 import com.wakefield.wex.transport.EventLoop;
@@ -12,8 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs long reads of a replica's output log on a thread of their own, so that they delay no replay of a member. */
 public final class OutputSearcher {
-    private static final long WRITE_POLL_INTERVAL_NS = MILLISECONDS.toNanos(10);
-
     private final EventLoop loop;
     private final OutputLog log;
     private @Nullable Worker worker;
@@ -24,21 +20,11 @@ public final class OutputSearcher {
     }
 
     /**
-     * Runs {@code search} with paced files, once those have every record so far. Its exception fails the result, and
-     * requests the repair of the record that it could not read, so that a retry succeeds.
+     * Runs {@code search} with paced files that read every record so far. Its exception fails the result, and requests
+     * the repair of the record that it could not read, so that a retry succeeds.
      */
     public <T> CompletableFuture<T> submit(Function<SegmentFiles, T> search) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        log.requestWrite(log.getEndPosition());
-        startWhenWritten(log.getEndPosition(), search, result);
-        return result;
-    }
-
-    private <T> void startWhenWritten(long position, Function<SegmentFiles, T> search, CompletableFuture<T> result) {
-        if (log.getWrittenPosition() < Math.min(position, log.getEndPosition())) {
-            loop.createTimer(() -> startWhenWritten(position, search, result)).schedule(WRITE_POLL_INTERVAL_NS);
-            return;
-        }
         if (worker == null) {
             worker = loop.createWorker("output-search");
         }
@@ -54,5 +40,6 @@ public final class OutputSearcher {
                     files.findUnreadPosition().ifPresent(log::reportDamage);
                     result.completeExceptionally(failure);
                 });
+        return result;
     }
 }

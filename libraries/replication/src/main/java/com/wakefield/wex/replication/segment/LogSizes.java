@@ -4,15 +4,17 @@ import com.wakefield.wex.protocol.LogRecord;
 import org.agrona.BitUtil;
 
 /**
- * The sizes of a log's parts. Only tests use other values than {@link #DEFAULTS}: the segment length is part of the
- * stored format.
+ * The sizes of a log's parts. Apart from {@code deferredOutputLength}, only tests use other values than
+ * {@link #DEFAULTS}: the segment length is part of the stored format.
  *
  * @param segmentLength bytes per file
  * @param cacheLength bytes of the log's end that are read from memory; a power of two of at least 64 KiB
  * @param ringLength bytes of the journal's end that may be unwritten; a power of two of at least {@code cacheLength}
- * @param outputBacklogLength bytes of the output log's end that may be unwritten; at least {@code ringLength}
+ * @param outputBacklogLength bytes of the output log's end that may wait for a slow disk; at least {@code ringLength}
+ * @param deferredOutputLength further bytes of the output log's end, which stay unwritten throughout a surge
  */
-public record LogSizes(int segmentLength, int cacheLength, int ringLength, int outputBacklogLength) {
+public record LogSizes(
+        int segmentLength, int cacheLength, int ringLength, int outputBacklogLength, long deferredOutputLength) {
     public static final LogSizes DEFAULTS = new LogSizes(64 << 20, 16 << 20, 16 << 20, 512 << 20);
 
     private static final int MIN_DEFAULT_RING_LENGTH = 512 * 1024;
@@ -32,11 +34,19 @@ public record LogSizes(int segmentLength, int cacheLength, int ringLength, int o
         }
     }
 
+    public LogSizes(int segmentLength, int cacheLength, int ringLength, int outputBacklogLength) {
+        this(segmentLength, cacheLength, ringLength, outputBacklogLength, 0);
+    }
+
     public LogSizes(int segmentLength, int cacheLength, int ringLength) {
         this(segmentLength, cacheLength, ringLength, ringLength);
     }
 
     public LogSizes(int segmentLength, int cacheLength) {
         this(segmentLength, cacheLength, Math.max(cacheLength, MIN_DEFAULT_RING_LENGTH));
+    }
+
+    public LogSizes withDeferredOutputLength(long length) {
+        return new LogSizes(segmentLength, cacheLength, ringLength, outputBacklogLength, length);
     }
 }

@@ -30,6 +30,7 @@ public final class SegmentFiles implements AutoCloseable {
     private @Nullable DiskFile rawFile;
     private @Nullable CompressedSegment compressedSegment;
     private @Nullable SegmentFiles tailFiles;
+    private UnwrittenRecords unwrittenRecords = (destination, position) -> false;
     private long tailPosition;
     private WriteMode writeMode = WriteMode.BUFFERED;
     private boolean writable;
@@ -39,6 +40,13 @@ public final class SegmentFiles implements AutoCloseable {
     private long transitionCountAtOpen;
     private long linkedSegmentPosition = NO_SEGMENT;
     private long unreadPosition = NO_RECORD;
+
+    /** The end of a log that is only in memory. */
+    @FunctionalInterface
+    public interface UnwrittenRecords {
+        /** Like {@link SegmentFiles#read}, or returns false if the files have the record at {@code position}. */
+        boolean tryRead(ByteBuffer destination, long position);
+    }
 
     /** Opens a log for reading. The replica that owns it may be running. */
     public SegmentFiles(Disk disk, LogKind kind, LogSizes sizes) {
@@ -71,6 +79,10 @@ public final class SegmentFiles implements AutoCloseable {
         tailFiles = files;
     }
 
+    public void setUnwrittenRecords(UnwrittenRecords records) {
+        unwrittenRecords = records;
+    }
+
     JournalEpochs getEpochs() {
         return directory.getEpochs();
     }
@@ -81,6 +93,9 @@ public final class SegmentFiles implements AutoCloseable {
      * a read error, {@code destination} has the bytes before it.
      */
     void read(ByteBuffer destination, long position) {
+        if (unwrittenRecords.tryRead(destination, position)) {
+            return;
+        }
         if (tailFiles != null && position >= tailPosition) {
             tailFiles.read(destination, position);
             return;

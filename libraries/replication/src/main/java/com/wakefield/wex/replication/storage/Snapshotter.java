@@ -14,6 +14,8 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
 import com.wakefield.wex.transport.node.BackgroundFailures;
 import com.wakefield.wex.transport.node.BackgroundFailures.Job;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +34,10 @@ public final class Snapshotter<S extends StateMachine> {
     private final Journal journal;
     private final OutputLog outputLog;
     private final long intervalBytes;
-    private @Nullable Target target;
+
+    /** One for each interval whose output has yet to be written, oldest first. */
+    private final Deque<Target> targets = new ArrayDeque<>();
+
     private long newestPosition;
     private long nextStartNs;
     private volatile boolean stopped;
@@ -92,20 +97,31 @@ public final class Snapshotter<S extends StateMachine> {
         if (stopped) {
             return;
         }
-        if (target == null && nowNs >= nextStartNs && applier.getPosition() - newestPosition >= intervalBytes) {
-            target = new Target(
+        boolean mayStart = nowNs >= nextStartNs;
+        long previousPosition =
+                targets.isEmpty() ? newestPosition : targets.getLast().position();
+        if ((mayStart || !targets.isEmpty()) && applier.getPosition() - previousPosition >= intervalBytes) {
+            targets.add(new Target(
                     applier.getPosition(),
                     outputLog.getEndPosition(),
-                    applier.getStateMachine().getStateHash());
+                    applier.getStateMachine().getStateHash()));
         }
-        if (target != null
-                && syncedPosition >= target.position()
-                && outputLog.getWrittenPosition() >= target.outputPosition()) {
-            Target dueTarget = target;
-            target = null;
+        Target dueTarget = mayStart ? removeStoredTargets(syncedPosition) : null;
+        if (dueTarget != null) {
             nextStartNs = Long.MAX_VALUE;
             outputLog.syncInBackground(() -> start(dueTarget));
         }
+    }
+
+    /** Removes the targets that both logs have stored, and returns the newest of them. */
+    private @Nullable Target removeStoredTargets(long syncedPosition) {
+        Target target = null;
+        while (!targets.isEmpty()
+                && syncedPosition >= targets.getFirst().position()
+                && outputLog.getWrittenPosition() >= targets.getFirst().outputPosition()) {
+            target = targets.removeFirst();
+        }
+        return target;
     }
 
     private void start(Target dueTarget) {

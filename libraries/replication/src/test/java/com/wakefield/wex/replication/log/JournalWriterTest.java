@@ -31,7 +31,7 @@ class JournalWriterTest {
         process = simulation.getHost("host").startProcess();
         EventLoop loop = process.getLoop();
         journal = new Journal(loop, disk, SIZES, new BackgroundFailures(loop), new JournalIndex(), true);
-        syncer = new JournalSyncer(loop, disk, journal, new OutputPacer());
+        syncer = new JournalSyncer(loop, disk, journal, new OutputPacer(0));
         loop.addAgent(nowNs -> {
             syncer.poll(nowNs);
             return 0;

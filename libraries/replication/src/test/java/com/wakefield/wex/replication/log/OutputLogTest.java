@@ -2,6 +2,7 @@ package com.wakefield.wex.replication.log;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.replication.search.OutputSearcher;
@@ -23,6 +24,7 @@ class OutputLogTest {
     private static final LogSizes SIZES = new LogSizes(4 << 20, 64 * 1024);
     private static final LogSizes LARGE_BACKLOG_SIZES =
             new LogSizes(SIZES.segmentLength(), SIZES.cacheLength(), SIZES.ringLength(), 4 << 20);
+    private static final long DEFERRED_LENGTH = 1 << 20;
     private static final int PAYLOAD_LENGTH = 1_000;
     private static final int RECORDS_PER_MS = 10;
 
@@ -67,14 +69,55 @@ class OutputLogTest {
     }
 
     @Test
-    void shouldWriteDeferredRecordsForASearchAndThenDeferAgain() {
+    void shouldSearchWrittenAndDeferredRecordsWithoutWritingThem() {
+        OutputLog log = openLog(SIZES.withDeferredOutputLength(DEFERRED_LENGTH));
+        log.getPacer().setSurging(true);
+        appendForMs(log, 150);
+        long endPosition = log.getEndPosition();
+
+        CompletableFuture<Long> search = new OutputSearcher(loop, log).submit(files -> {
+            RecordBuffer records = new RecordBuffer(RecordBuffer.BATCH_LENGTH);
+            long position = 0;
+            for (int length = 1; length > 0; position += length) {
+                length = records.load(files, position, endPosition);
+            }
+            return position;
+        });
+        appendForMs(log, 50);
+
+        assertThat(search).isCompletedWithValue(endPosition);
+        assertThat(log.getWrittenPosition()).isBetween(1L, endPosition - 1);
+    }
+
+    @Test
+    void shouldKeepTheDeferredLengthUnwrittenInASurgeAndDrainItGraduallyAfterwards() {
+        OutputLog log = openLog(SIZES.withDeferredOutputLength(DEFERRED_LENGTH));
+        log.getPacer().setSurging(true);
+        appendForMs(log, 100);
+        assertThat(log.getWrittenPosition()).isZero();
+
+        appendForMs(log, 300);
+        assertThat(getBacklog(log)).isCloseTo(DEFERRED_LENGTH, within((long) SIZES.cacheLength()));
+        assertThat(log.getBacklogRatio()).isLessThan(0.2);
+
+        log.getPacer().setSurging(false);
+        pollForMs(log, 25);
+        assertThat(getBacklog(log)).isCloseTo(DEFERRED_LENGTH / 2, within((long) SIZES.cacheLength()));
+        pollForMs(log, 130);
+        assertThat(getBacklog(log)).isZero();
+        assertIntactUpToWrittenPosition(log);
+    }
+
+    @Test
+    void shouldWriteDeferredRecordsOnRequestAndThenDeferAgain() {
         OutputLog log = openDeferringLog();
         appendForMs(log, 100);
+        long requestedPosition = log.getEndPosition();
 
-        CompletableFuture<Boolean> search = new OutputSearcher(loop, log).submit(files -> true);
+        log.requestWrite();
         appendForMs(log, 150);
 
-        assertThat(search).isCompleted();
+        assertThat(log.getWrittenPosition()).isGreaterThanOrEqualTo(requestedPosition);
         assertThat(getBacklog(log)).isGreaterThan(100 * RECORDS_PER_MS * PAYLOAD_LENGTH);
     }
 
@@ -90,9 +133,7 @@ class OutputLogTest {
         assertThat(log.getWrittenPosition()).isZero();
 
         log.getPacer().setSurging(false);
-        for (int elapsedMs = 0; elapsedMs < 500; elapsedMs++) {
-            pollForOneMs(log);
-        }
+        pollForMs(log, 500);
         assertThat(getBacklog(log)).isZero();
         assertThat(log.getCacheMemoryLength()).isLessThan(SIZES.ringLength());
         assertIntactUpToWrittenPosition(log);
@@ -129,6 +170,12 @@ class OutputLogTest {
     private void appendForMs(OutputLog log, int durationMs) {
         for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
             appendRecords(log, RECORDS_PER_MS);
+            pollForOneMs(log);
+        }
+    }
+
+    private void pollForMs(OutputLog log, int durationMs) {
+        for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
             pollForOneMs(log);
         }
     }

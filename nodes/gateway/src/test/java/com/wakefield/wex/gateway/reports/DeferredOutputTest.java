@@ -4,13 +4,27 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.cluster.ClusterSettings;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.gateway.GatewayNode;
 import com.wakefield.wex.gateway.TestExchange;
 import com.wakefield.wex.gateway.TestMember;
 import com.wakefield.wex.gateway.TimedMember;
 import com.wakefield.wex.partition.ReplicaNode;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.LogKind;
+import com.wakefield.wex.protocol.codec.RepairRequestEncoder;
+import com.wakefield.wex.protocol.codec.RepairResponseDecoder;
 import com.wakefield.wex.protocol.codec.ReplayStart;
+import com.wakefield.wex.replication.log.OutputLog;
 import com.wakefield.wex.replication.segment.LogSizes;
+import com.wakefield.wex.replication.segment.RecordBuffer;
+import com.wakefield.wex.transport.Connection;
+import com.wakefield.wex.transport.ConnectionHandler;
+import com.wakefield.wex.transport.ConnectionOptions;
+import com.wakefield.wex.transport.Credentials;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -49,6 +63,30 @@ class DeferredOutputTest {
         exchange.waitUntil(() -> getMinBacklog() == 0);
     }
 
+    @Test
+    void shouldSendUnwrittenRecordsToAnExportWithoutWritingThem() {
+        exchange.runForMs(1_000);
+        surgeUntilBacklogExceeds(SIZES.cacheLength());
+        NodeConfig backup = exchange.getBackups(0).get(0);
+        OutputLog log = ((ReplicaNode) exchange.getNode(backup)).getReplica().getOutputLog();
+        long position = log.getEndPosition();
+        surgeUntilBacklogExceeds(3 * SIZES.cacheLength());
+        RecordReader reader = new RecordReader(position);
+
+        exchange.getSimulation()
+                .startProcess("operator")
+                .getLoop()
+                .connect(
+                        backup.getEndpoint(Service.LINK),
+                        ConnectionOptions.INTERNAL,
+                        new Credentials("wex-admin", "secret"),
+                        reader);
+        exchange.runForMs(50);
+
+        assertThat(reader.validLength).isPositive();
+        assertThat(log.getWrittenPosition()).isLessThan(position);
+    }
+
     private void surgeUntilBacklogExceeds(int backlogLength) {
         exchange.getReplicas(0)
                 .forEach(node ->
@@ -68,5 +106,37 @@ class DeferredOutputTest {
                 .mapToLong(log -> log.getEndPosition() - log.getWrittenPosition())
                 .min()
                 .orElseThrow();
+    }
+
+    private static final class RecordReader implements ConnectionHandler {
+        private final long position;
+        private int validLength;
+
+        RecordReader(long position) {
+            this.position = position;
+        }
+
+        @Override
+        public void onOpen(Connection connection) {
+            connection
+                    .append(new RepairRequestEncoder())
+                    .position(position)
+                    .limitPosition(position + LogRecord.MAX_LENGTH)
+                    .log(LogKind.OUTPUT);
+        }
+
+        @Override
+        public void onFrame(Connection connection, Frame frame) {
+            if (frame.getType() == RepairResponseDecoder.TEMPLATE_ID) {
+                RepairResponseDecoder response = frame.decode(new RepairResponseDecoder());
+                int length = frame.getPayloadLength(response);
+                RecordBuffer records = new RecordBuffer(LogRecord.MAX_LENGTH);
+                records.getBuffer().putBytes(0, frame.getBuffer(), frame.getPayloadOffset(response), length);
+                validLength = records.getValidLength(0, length, position);
+            }
+        }
+
+        @Override
+        public void onClose(Connection connection, DisconnectReason reason, String message) {}
     }
 }

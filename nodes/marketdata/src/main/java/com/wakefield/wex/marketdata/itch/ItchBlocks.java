@@ -2,6 +2,7 @@ package com.wakefield.wex.marketdata.itch;
 
 import com.wakefield.wex.config.cluster.ClusterDay;
 import java.nio.ByteBuffer;
+import java.util.function.LongFunction;
 import java.util.zip.CRC32C;
 
 /**
@@ -74,6 +75,24 @@ record ItchBlocks(ClusterDay day, int partition) {
 
     static int getEndOffset(ByteBuffer block) {
         return block.getInt(END_OFFSET);
+    }
+
+    /**
+     * Returns the index of the last block that starts at or before {@code sequence}, or {@code firstIndex}, which is
+     * not read.
+     */
+    static long findBlock(long sequence, long firstIndex, long lastIndex, LongFunction<ByteBuffer> blocksByIndex) {
+        long lowIndex = firstIndex;
+        long highIndex = lastIndex;
+        while (lowIndex < highIndex) {
+            long middleIndex = (lowIndex + highIndex + 1) / 2;
+            if (getFirstSequence(blocksByIndex.apply(middleIndex)) <= sequence) {
+                lowIndex = middleIndex;
+            } else {
+                highIndex = middleIndex - 1;
+            }
+        }
+        return lowIndex;
     }
 
     /** Returns the offset of the packet with {@code sequence}, which is in {@code block} or directly follows it. */

@@ -119,6 +119,13 @@ public final class ItchFeed implements AutoCloseable {
         earlierSessions.addUnfinishedSession(session, onLogin);
     }
 
+    /**
+     * Keeps the last {@code length} bytes of the log in memory throughout a surge. Call this before the first entry.
+     */
+    public void setDeferredLength(long length) {
+        log.setDeferredLength(length);
+    }
+
     /** Applies {@code entry} to the matcher and appends the resulting messages. */
     public void applyEntry(LogRecord entry) {
         if (sessionNames.onEntry(entry, log.getNextSequence(), format, engine.getRecoveryNumber())) {
@@ -126,6 +133,7 @@ public final class ItchFeed implements AutoCloseable {
             glimpseServer.onSessionRenamed();
             trades.disconnectReaders();
         }
+        log.setJournalPosition(entry.getPosition());
         announcer.setTimestamp(entry.getTimestampNs());
         engine.onEntry(entry, controlInputListener);
     }
@@ -186,9 +194,9 @@ public final class ItchFeed implements AutoCloseable {
                 sessionNames);
     }
 
-    /** Makes the messages of the earlier checkpoints durable, and then runs {@code onComplete}. */
-    public void sync(Runnable onComplete) {
-        trades.getLog().sync(() -> log.sync(onComplete));
+    /** Makes the messages before {@code checkpoint} durable, and then runs {@code onComplete}. */
+    public void sync(ItchCheckpoint checkpoint, Runnable onComplete) {
+        trades.getLog().sync(checkpoint.getTradesPosition(), () -> log.sync(checkpoint.getPosition(), onComplete));
     }
 
     @Override
@@ -208,15 +216,17 @@ public final class ItchFeed implements AutoCloseable {
             log.endSession();
             trades.getLog().endSession();
             ItchLog.Position end = log.flush();
-            log.sync(() -> log.getReadWorker()
-                    .execute(
-                            new EndedSession(
-                                    disk,
-                                    format,
-                                    itchServer.getCurrentSession().getName(),
-                                    end,
-                                    sessionNames.copyResumeLimits())::writeFile,
-                            () -> isEndRecorded = true));
+            log.sync(
+                    end,
+                    () -> log.getReadWorker()
+                            .execute(
+                                    new EndedSession(
+                                            disk,
+                                            format,
+                                            itchServer.getCurrentSession().getName(),
+                                            end,
+                                            sessionNames.copyResumeLimits())::writeFile,
+                                    () -> isEndRecorded = true));
         }
     }
 

@@ -29,17 +29,7 @@ final class ItchFileReader {
 
     /** Returns the index of the block that has {@code sequence}, among the first {@code blockCount}. */
     long findBlock(long sequence, long blockCount) {
-        long lowIndex = 0;
-        long highIndex = sequence == 1 ? 0 : blockCount - 1;
-        while (lowIndex < highIndex) {
-            long middleIndex = (lowIndex + highIndex + 1) / 2;
-            if (ItchBlocks.getFirstSequence(readBlock(middleIndex)) <= sequence) {
-                lowIndex = middleIndex;
-            } else {
-                highIndex = middleIndex - 1;
-            }
-        }
-        return lowIndex;
+        return ItchBlocks.findBlock(sequence, 0, sequence == 1 ? 0 : blockCount - 1, this::readBlock);
     }
 
     /** Returns a view that is valid until the next read. */

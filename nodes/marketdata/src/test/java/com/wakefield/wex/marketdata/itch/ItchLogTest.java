@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,6 +59,47 @@ class ItchLogTest implements ItchFeed.StorageListener {
         disk.setLatencyNs(0);
         simulation.runFor(Duration.ofSeconds(11));
         assertThat(backlogged).isFalse();
+    }
+
+    @Test
+    void shouldServeASurgeFromMemoryAndWriteItGraduallyAfterwards() {
+        log.setDeferredLength(1_000 * ItchBlocks.BLOCK_LENGTH);
+        appendBlocks(150);
+        long storedBytes = disk.getUsedBytes();
+        appendBlocks(750);
+        AtomicBoolean isSynced = new AtomicBoolean();
+        ItchLog.Position end = log.flush();
+        log.sync(end, () -> isSynced.set(true));
+
+        assertThat(readPackets(log.openCursor(1), 1, 950)).isEqualTo(log.getNextSequence());
+        assertThat(disk.getUsedBytes()).isEqualTo(storedBytes);
+        assertThat(backlogged).isFalse();
+
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(disk.getUsedBytes()).isGreaterThan(storedBytes);
+        assertThat(isSynced).isFalse();
+
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(isSynced).isTrue();
+        ItchLog.requirePosition(disk, ItchFile.Names.ORDERS, FORMAT, end);
+        assertThat(readPackets(log.openCursor(1), 1, 950)).isEqualTo(log.getNextSequence());
+    }
+
+    @Test
+    void shouldWriteWhatExceedsTheDeferredLengthAndEverythingAtTheEndOfTheSession() {
+        log.setDeferredLength(100 * ItchBlocks.BLOCK_LENGTH);
+        appendBlocks(300);
+        AtomicInteger syncCount = new AtomicInteger();
+        log.sync(log.flush(), syncCount::incrementAndGet);
+        appendBlocks(90);
+        assertThat(syncCount).hasValue(0);
+        appendBlocks(20);
+        assertThat(syncCount).hasValue(1);
+
+        log.endSession();
+        log.sync(log.flush(), syncCount::incrementAndGet);
+        simulation.runFor(Duration.ofMillis(100));
+        assertThat(syncCount).hasValue(2);
     }
 
     @Test
@@ -124,7 +167,7 @@ class ItchLogTest implements ItchFeed.StorageListener {
     void shouldRefuseToResumeTheFileOfAnotherClusterDayOrPartition() {
         appendBlocks(2);
         ItchLog.Position position = log.flush();
-        log.sync(() -> {});
+        log.sync(position, () -> {});
         simulation.runFor(Duration.ofMillis(10));
         ItchLog.requirePosition(disk, ItchFile.Names.ORDERS, FORMAT, position);
 
@@ -174,7 +217,7 @@ class ItchLogTest implements ItchFeed.StorageListener {
     }
 
     private List<byte[]> readStoredBlocks(long blockCount) {
-        log.sync(() -> {});
+        log.sync(ItchLog.Position.START, () -> {});
         simulation.runFor(Duration.ofMillis(100));
         List<byte[]> blocks = new ArrayList<>();
         try (ItchFile file = ItchFile.openReadOnly(disk)) {
