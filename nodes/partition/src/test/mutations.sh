@@ -55,8 +55,11 @@ test=partition.ReplicaNodeTest#shouldSendTheSessionsStatusBeforeAReplay \
 
 # Attributes
 test=gateway.OrderAttributesTest#shouldKeepEachOrdersAttributesThroughQueuesAFailoverAndAReplayFromDisk \
-  define_mutation store-reports-without-attributes ReportBlock \
-  'if (attributesLength == 0) {' 'if (attributesLength >= 0) {'
+  define_mutation store-reports-without-attributes SessionReportCodec \
+  'ReportBatch.getFrameLength(frames, frameOffset) - Reports.MIN_FRAME_LENGTH' '0'
+test=partition.OutputFormatTest \
+  define_mutation forget-the-days-report-codec OpenBlocks \
+  'output.writeBoolean(usesSessionCodec);' 'output.writeBoolean(true);'
 
 # Late syncs
 test=gateway.forwarding.OverloadDelayTest#shouldRefuseNothingAfterPausesAtAQuarterOfTheCapacity \

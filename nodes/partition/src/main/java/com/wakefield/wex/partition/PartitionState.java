@@ -36,11 +36,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated state of a partition: the matcher, each session's reports, and each gateway link's progress. */
 public final class PartitionState implements StateMachine {
-    private static final int SNAPSHOT_VERSION = 5;
+    private static final int SNAPSHOT_VERSION = 6;
     private static final int MIN_SNAPSHOT_VERSION = 3;
     private static final int CLIENT_LOGINS_SNAPSHOT_VERSION = 4;
     private static final int SEALED_REPORT_SNAPSHOT_VERSION = 4;
     private static final int HISTORIES_SNAPSHOT_VERSION = 5;
+    private static final int CODEC_FLAG_SNAPSHOT_VERSION = 6;
     private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
     /** Receives results as entries are applied. */
@@ -163,6 +164,7 @@ public final class PartitionState implements StateMachine {
         entryCrc.reset();
         clockSteps.onEntry(entry);
         streamHistories.onEntry(entry);
+        openBlocks.onEntry(entry);
         tradeLog.onEntry(entry);
         matcher.applyEntry(entry, controlInputHandler);
         stateHash = stateHash * HASH_MULTIPLIER + entryCrc.getValue();
@@ -228,7 +230,7 @@ public final class PartitionState implements StateMachine {
                 snapshot.readFully(new byte[ReportDecoder.BLOCK_LENGTH]);
             }
         }
-        openBlocks.readFrom(snapshot);
+        openBlocks.readFrom(snapshot, version >= CODEC_FLAG_SNAPSHOT_VERSION);
         auditTrail.readFrom(snapshot);
         if (version >= CLIENT_LOGINS_SNAPSHOT_VERSION) {
             clientLogins.readFrom(snapshot, version);

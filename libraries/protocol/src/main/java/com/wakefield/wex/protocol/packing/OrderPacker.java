@@ -1,5 +1,6 @@
 package com.wakefield.wex.protocol.packing;
 
+import static com.wakefield.wex.protocol.packing.PackedIntegers.encodeZigzag;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import com.wakefield.wex.protocol.Frame;
@@ -159,10 +160,9 @@ public final class OrderPacker {
 
     /** Appends {@code value}, and returns its length code at the header position of integer number {@code index}. */
     private long writeInteger(int index, long value) {
-        int byteCount = (Long.SIZE + 7 - Long.numberOfLeadingZeros(value)) / Byte.SIZE;
-        int code = byteCount - (byteCount >>> PackedOrders.CODE_BITS);
+        int code = PackedIntegers.getLengthCode(value);
         ByteArrays.putLong(outputBytes, length, value);
-        length += PackedOrders.getByteCount(code);
+        length += PackedIntegers.getByteCount(code);
         return (long) code << (index * PackedOrders.CODE_BITS);
     }
 
@@ -176,9 +176,5 @@ public final class OrderPacker {
 
     private long getLong(int offset) {
         return ByteArrays.getLong(order, offset);
-    }
-
-    private static long encodeZigzag(long value) {
-        return (value << 1) ^ (value >> (Long.SIZE - 1));
     }
 }

@@ -5,6 +5,7 @@ import static com.wakefield.wex.protocol.packing.ByteArrays.putByte;
 import static com.wakefield.wex.protocol.packing.ByteArrays.putChar;
 import static com.wakefield.wex.protocol.packing.ByteArrays.putInt;
 import static com.wakefield.wex.protocol.packing.ByteArrays.putLong;
+import static com.wakefield.wex.protocol.packing.PackedIntegers.decodeZigzag;
 import static java.util.Objects.requireNonNull;
 
 import com.wakefield.wex.protocol.Frame;
@@ -243,7 +244,7 @@ public final class OrderUnpacker {
         symbol = readInteger(source, start + getByte(ends, 5), codes, 6);
         price = (int) readInteger(source, start + getByte(ends, 6), codes, 7);
         quantity = (int) readInteger(source, start + getByte(ends, 7), codes, 8);
-        offset = start + getByte(ends, 7) + PackedOrders.getByteCount(getCode(codes, 8));
+        offset = start + getByte(ends, 7) + PackedIntegers.getByteCount(getCode(codes, 8));
     }
 
     /** Returns {@link PackedOrders#getByteCount} of the first eight length codes, one in each byte. */
@@ -264,9 +265,5 @@ public final class OrderUnpacker {
 
     private static int getByte(long word, int index) {
         return (int) (word >>> (index * Byte.SIZE)) & 0xff;
-    }
-
-    private static long decodeZigzag(long value) {
-        return (value >>> 1) ^ -(value & 1);
     }
 }

@@ -36,7 +36,7 @@ public final class PackedOrders {
     public static final int HEADER_LENGTH = 5;
 
     static final int INTEGER_COUNT = 9;
-    static final int CODE_BITS = 3;
+    static final int CODE_BITS = PackedIntegers.CODE_BITS;
     static final int MAX_CODE = 7;
 
     static final int ACTION_SHIFT = INTEGER_COUNT * CODE_BITS;
@@ -80,10 +80,6 @@ public final class PackedOrders {
         if (frame.capacity() < minLength) {
             throw createTruncationException(frame, minLength);
         }
-    }
-
-    static int getByteCount(int code) {
-        return code + ((code + 1) >>> CODE_BITS);
     }
 
     /** Returns -1 for a cancel (3) and otherwise 0. A branch on the action would be unpredictable. */

@@ -14,12 +14,12 @@ import java.util.BitSet;
 public record OrderIdIndex(Disk disk, int rangeLength, int rangeCount) {
     private static final String FILE_NAME = "order-id-index.tmp";
 
-    /** About 16 bits for each key of a surge, which gives 0.2% false positives. */
-    private static final int LOG_BYTES_PER_FILTER_BYTE = 32;
+    /** About 23 bits for each key of a surge, which gives under 0.2% false positives. */
+    private static final int LOG_BYTES_PER_FILTER_BYTE = 16;
 
     /** Returns an index without filters. Searching one of its ranges takes up to 0.1 s. */
     public static OrderIdIndex createEmpty(Disk disk) {
-        return new OrderIdIndex(disk, 16 << 20, 0);
+        return new OrderIdIndex(disk, 8 << 20, 0);
     }
 
     long getEndPosition() {

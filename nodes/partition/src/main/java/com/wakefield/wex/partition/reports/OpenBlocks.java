@@ -1,6 +1,7 @@
 package com.wakefield.wex.partition.reports;
 
 import com.wakefield.wex.matching.book.NativeMemory;
+import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.ReportBatch;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.replication.log.OutputAppender;
@@ -21,7 +22,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * offset  size  field
  *      0     2  offset of the block's end
  *      2     2  number of reports in the block
- *      4   104  the fields of the block's last report, or zeros
+ *      4   104  the encoder's state, which starts as zeros
  *    108     -  the block
  * </pre>
  */
@@ -31,7 +32,7 @@ public final class OpenBlocks implements AutoCloseable {
     private static final int LAST_REPORT_OFFSET = 4;
     private static final int BLOCK_OFFSET = LAST_REPORT_OFFSET + ReportDecoder.BLOCK_LENGTH;
     private static final int REPORTS_OFFSET = BLOCK_OFFSET + ReportBlock.HEADER_LENGTH;
-    private static final int TYPICAL_REPORT_LENGTH = 56;
+    private static final int TYPICAL_REPORT_LENGTH = 40;
     private static final int MIN_CAPACITY = 512;
 
     /** Outgrown memory is not reused, so capacities grow by a large factor. */
@@ -39,14 +40,25 @@ public final class OpenBlocks implements AutoCloseable {
 
     private static final long NO_BLOCK = 0;
 
+    /** Replicas of earlier releases have stored the blocks of the days that they began, and all copies must agree. */
+    private static final int SESSION_CODEC_ENTRY_VERSION = 5;
+
     private final NativeMemory memory = new NativeMemory();
     private final UnsafeBuffer buffer = new UnsafeBuffer();
     private final long[] batchAddresses = new long[ReportBatch.MAX_REPORT_COUNT];
     private long[] addressesBySession = {};
     private int[] capacitiesBySession = {};
+    private boolean usesSessionCodec;
 
     @SuppressWarnings("UnusedVariable") // Storing the sum stops the JIT compiler from removing the loads.
     private int loadedSum;
+
+    /** Call this before the reports of {@code entry}. */
+    public void onEntry(LogRecord entry) {
+        if (entry.getPosition() == 0) {
+            usesSessionCodec = entry.getFormatVersion() >= SESSION_CODEC_ENTRY_VERSION;
+        }
+    }
 
     /** Loads what {@link #addReport} needs for {@code batch}, in short loops whose cache misses overlap. */
     public void prefetchBlocks(ReportBatch batch) {
@@ -58,7 +70,7 @@ public final class OpenBlocks implements AutoCloseable {
         for (int offset = 0; offset < length; offset += ReportBatch.getFrameLength(frames, offset)) {
             long address = getAddress(ReportBatch.getSession(frames, offset));
             addresses[count++] = address;
-            sum += UnsafeApi.getByte(address + BLOCK_OFFSET - 1) + UnsafeApi.getByte(address);
+            sum += UnsafeApi.getByte(address);
         }
         for (int index = 0; index < count; index++) {
             long endAddress = addresses[index] + UnsafeApi.getChar(addresses[index] + END_OFFSET);
@@ -71,7 +83,10 @@ public final class OpenBlocks implements AutoCloseable {
     public boolean addReport(int session, byte[] frames, int frameOffset) {
         long address = getAddress(session);
         int endOffset = UnsafeApi.getChar(address + END_OFFSET);
-        endOffset += ReportBlock.encodeReport(frames, frameOffset, address + LAST_REPORT_OFFSET, address + endOffset);
+        endOffset += usesSessionCodec
+                ? SessionReportCodec.encodeReport(
+                        frames, frameOffset, address + LAST_REPORT_OFFSET, address + endOffset)
+                : ReportBlock.encodeReport(frames, frameOffset, address + LAST_REPORT_OFFSET, address + endOffset);
         int reportCount = UnsafeApi.getChar(address + COUNT_OFFSET) + 1;
         UnsafeApi.putChar(address + END_OFFSET, (char) endOffset);
         UnsafeApi.putChar(address + COUNT_OFFSET, (char) reportCount);
@@ -83,18 +98,19 @@ public final class OpenBlocks implements AutoCloseable {
 
     /** Appends the session's block to {@code output}, starts its successor, and returns its position. */
     public long sealBlock(int session, OutputAppender output) {
-        wrapUsedBytes(session);
+        wrapBlock(session);
         long position = output.append(buffer, BLOCK_OFFSET, buffer.capacity() - BLOCK_OFFSET);
         startBlock(getAddress(session), position);
         return position;
     }
 
     public ReportBlock copyBlock(int session) {
-        wrapUsedBytes(session);
+        wrapBlock(session);
         return new ReportBlock(buffer, BLOCK_OFFSET, buffer.capacity() - BLOCK_OFFSET);
     }
 
     public void writeTo(DataOutput output) throws IOException {
+        output.writeBoolean(usesSessionCodec);
         output.writeInt((int) Arrays.stream(addressesBySession)
                 .filter(address -> address != NO_BLOCK)
                 .count());
@@ -110,7 +126,9 @@ public final class OpenBlocks implements AutoCloseable {
         }
     }
 
-    public void readFrom(DataInput input) throws IOException {
+    /** {@code hasCodecFlag} is false for the snapshot of an earlier release. */
+    public void readFrom(DataInput input, boolean hasCodecFlag) throws IOException {
+        usesSessionCodec = hasCodecFlag && input.readBoolean();
         byte[] bytes = new byte[BLOCK_OFFSET + ReportBlock.MAX_LENGTH];
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             int session = input.readUnsignedShort();
@@ -134,6 +152,13 @@ public final class OpenBlocks implements AutoCloseable {
             addSession(session);
         }
         return addressesBySession[session];
+    }
+
+    /** Like {@link #wrapUsedBytes}, with a header that names the codec. */
+    private void wrapBlock(int session) {
+        wrapUsedBytes(session);
+        buffer.putLong(
+                BLOCK_OFFSET, buffer.getLong(BLOCK_OFFSET) | (usesSessionCodec ? ReportBlock.SESSION_CODEC_FLAG : 0));
     }
 
     private void wrapUsedBytes(int session) {

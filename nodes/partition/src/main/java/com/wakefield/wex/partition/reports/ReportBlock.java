@@ -23,18 +23,22 @@ import org.agrona.concurrent.UnsafeBuffer;
  *
  * <pre>
  * offset  size  field
- *      0     8  position of the session's previous block in the output log
+ *      0     7  position of the session's previous block in the output log
+ *      7     1  1 if the reports are encoded by {@link SessionReportCodec}, otherwise 0
  *      8     -  the reports
  * </pre>
  *
- * <p>A report is its fields, compressed by {@link DeltaCodec}. They are 13 words, which leaves four bits of the prefix
- * unused. If the lowest of those is set, a length byte and the report's attributes follow.
+ * <p>In the trade log, and on a day that an earlier release began, a report is its fields, compressed by
+ * {@link DeltaCodec}. They are 13 words, which leaves four bits of the prefix unused. If the lowest of those is set, a
+ * length byte and the report's attributes follow.
  */
 public final class ReportBlock {
     public static final int CAPACITY = 128;
     public static final int HEADER_LENGTH = Long.BYTES;
     public static final int MAX_REPORT_LENGTH = createCodec().getMaxEncodedLength() + 1 + Attributes.MAX_REPORT_LENGTH;
     public static final int MAX_LENGTH = HEADER_LENGTH + CAPACITY * MAX_REPORT_LENGTH;
+
+    static final long SESSION_CODEC_FLAG = 1L << 56;
 
     private static final int FLAG_OFFSET = ReportDecoder.BLOCK_LENGTH / Long.BYTES / 2;
     private static final int ATTRIBUTES_FLAG = 0x10;
@@ -76,7 +80,7 @@ public final class ReportBlock {
     }
 
     long getPreviousPosition() {
-        return buffer.getLong(0, LITTLE_ENDIAN);
+        return buffer.getLong(0, LITTLE_ENDIAN) & ~SESSION_CODEC_FLAG;
     }
 
     /** Passes each report to {@code listener}. */
@@ -90,6 +94,7 @@ public final class ReportBlock {
         private final UnsafeBuffer frameBuffer = Reports.allocateFrame(encoder);
         private final AttributeDecoder attributes = new AttributeDecoder();
         private final ReportDecoder report = new Frame().wrap(frameBuffer, 0).decode(new ReportDecoder());
+        private final SessionReportCodec sessionCodec = new SessionReportCodec();
         private final DeltaCodec codec;
 
         public Decoder(DeltaCodec codec) {
@@ -98,12 +103,20 @@ public final class ReportBlock {
 
         /** {@code buffer} needs {@link #MAX_REPORT_LENGTH} bytes after the block. */
         public void decodeBlock(DirectBuffer buffer, int blockOffset, int length, ReportListener listener) {
+            boolean usesSessionCodec = (buffer.getLong(blockOffset, LITTLE_ENDIAN) & SESSION_CODEC_FLAG) != 0;
             codec.reset();
+            sessionCodec.reset();
             int offset = blockOffset + HEADER_LENGTH;
             while (offset < blockOffset + length) {
-                boolean hasAttributes = (buffer.getByte(offset + FLAG_OFFSET) & ATTRIBUTES_FLAG) != 0;
-                offset += codec.decode(buffer, offset, frameBuffer, Frame.HEADER_LENGTH);
-                int attributesLength = hasAttributes ? Byte.toUnsignedInt(buffer.getByte(offset++)) : 0;
+                int attributesLength;
+                if (usesSessionCodec) {
+                    offset = sessionCodec.decodeFields(buffer, offset, frameBuffer);
+                    attributesLength = sessionCodec.getAttributesLength();
+                } else {
+                    boolean hasAttributes = (buffer.getByte(offset + FLAG_OFFSET) & ATTRIBUTES_FLAG) != 0;
+                    offset += codec.decode(buffer, offset, frameBuffer, Frame.HEADER_LENGTH);
+                    attributesLength = hasAttributes ? Byte.toUnsignedInt(buffer.getByte(offset++)) : 0;
+                }
                 attributes.wrap(buffer, offset, attributesLength).setAsPayload(encoder);
                 offset += attributesLength;
                 listener.onReport(report);
