@@ -26,8 +26,12 @@ test=gateway.forwarding.QueueLimitTest#shouldRefuseOnlyTheOldOrdersFromTheSocket
   ''
 test=gateway.forwarding.OverloadDelayTest#shouldSequenceAcceptedOrdersAtMostTheQueueLimitLater \
   define_mutation ignore-the-wait-in-the-primarys-socket InputReceiver \
-  'Math.max(socketArrivalNs - upstreamQueuedNs, sentNs)' \
-  'Long.MAX_VALUE'
+  'upstreamQueuedNs + loop.getRunningClock().measureSinceNs(arrivalNs)' \
+  '0'
+test=gateway.forwarding.DeadlineTest#shouldCountTheGatewaysWorkBeforeItsWriteWhileThePrimaryIsPaused \
+  define_mutation excuse-the-gateways-wait-by-the-primarys-pause InputReceiver \
+  'upstreamQueuedNs + loop.getRunningClock().measureSinceNs(arrivalNs)' \
+  'loop.getRunningClock().measureSinceNs(arrivalNs - upstreamQueuedNs)'
 test=gateway.forwarding.DeadlineTest#shouldRefuseAnOrderOnAnIdlePartitionWhoseBackupsAreSilent \
   define_mutation admit-orders-while-the-backups-are-silent BacklogMonitor \
   'measureSinceNs(dueNs) <= limits.getMaxDelayNs()' \

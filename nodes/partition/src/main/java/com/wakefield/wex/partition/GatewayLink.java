@@ -82,7 +82,8 @@ final class GatewayLink {
         switch (frame.getType()) {
             case OrderInputDecoder.TEMPLATE_ID -> inputReceiver.onOrderInput(frame, connection.getQueueStartNs());
             case InputTimeDecoder.TEMPLATE_ID ->
-                inputReceiver.onInputTime(frame.decode(timeDecoder), connection.getArrivalNs());
+                inputReceiver.onInputTime(
+                        frame.decode(timeDecoder), connection.getArrivalNs(), connection.getQueueStartNs());
 
             case LoginInputDecoder.TEMPLATE_ID -> inputReceiver.onLoginInput(frame, connection);
             case MarkInputDecoder.TEMPLATE_ID -> inputReceiver.onMarkInput(frame);

@@ -43,10 +43,13 @@ final class InputReceiver {
     private Sequencer.@Nullable LinkProgress progress;
     private long epoch;
     private long nextLinkSequence;
-    private long sentNs;
+
+    /** When the current batch reached the socket at the earliest. A gateway of the first release has no batches. */
+    private long batchArrivalNs = Long.MAX_VALUE;
+
     private long upstreamQueuedNs;
     private long measuredNs;
-    private long recentWaitStartNs;
+    private long measuredArrivalNs;
     private long recentWaitNs;
     private long socketBusyNs;
 
@@ -102,15 +105,21 @@ final class InputReceiver {
         return replica.canAppend(epoch) ? BacklogMonitor.computeStandingWaitNs(recentWaitNs, socketBusyNs) : 0;
     }
 
-    /** {@code time} has waited in the socket since {@code socketArrivalNs} at most. */
-    void onInputTime(InputTimeDecoder time, long socketArrivalNs) {
-        upstreamQueuedNs = time.queuedNs();
+    /**
+     * Dates the whole batch, with the bounds from the socket's {@code ArrivalEstimator}. If the rest of it arrives
+     * later, the socket was full, and it has waited for the gateway's next write.
+     */
+    void onInputTime(InputTimeDecoder time, long socketArrivalNs, long queueStartNs) {
+        measuredNs = 0;
         long nowNs = loop.getNowNs();
-        transit.addSample(Math.max(0, nowNs - time.sentNs() - upstreamQueuedNs), nowNs - socketArrivalNs, nowNs);
-        sentNs = time.sentNs() + transit.getBaseRoundTripNs();
+        transit.addSample(Math.max(0, nowNs - time.sentNs() - time.queuedNs()), nowNs - socketArrivalNs, nowNs);
+        long sentNs = time.sentNs() + transit.getBaseRoundTripNs();
+        // A forwarder states an upper bound, which can exceed the whole time since.
+        upstreamQueuedNs = Math.max(0, Math.min(time.queuedNs(), nowNs - sentNs));
+        batchArrivalNs = Math.max(queueStartNs, sentNs + upstreamQueuedNs);
     }
 
-    /** {@code input} has waited in the socket since {@code socketArrivalNs} at most, and not before it was sent. */
+    /** {@code input} has waited in the socket since {@code socketArrivalNs} at most. */
     void onOrderInput(Frame input, long socketArrivalNs) {
         Requests.checkFormat(input.decode(orderDecoder).request());
         attributes.wrap(orderDecoder);
@@ -120,12 +129,12 @@ final class InputReceiver {
                 attributes.isValidForOrder()
                         ? input.getLength() - Requests.INPUT_FRAME_LENGTH - attributes.getLength()
                         : attributes.getLength());
-        long waitStartNs = Math.max(socketArrivalNs - upstreamQueuedNs, sentNs);
-        if (waitStartNs != recentWaitStartNs || loop.getNowNs() != measuredNs) {
-            measureWaits(waitStartNs, socketArrivalNs);
+        long arrivalNs = batchArrivalNs == Long.MAX_VALUE ? socketArrivalNs : batchArrivalNs;
+        if (arrivalNs != measuredArrivalNs || loop.getNowNs() != measuredNs) {
+            measureWaits(arrivalNs, socketArrivalNs);
         }
         if (!heldOrders.tryHold(input, recentWaitNs)) {
-            append(input, orderDecoder.session(), waitStartNs);
+            append(input, orderDecoder.session(), recentWaitNs);
         }
     }
 
@@ -139,7 +148,7 @@ final class InputReceiver {
         checkInput(input, loginDecoder.session(), input.getPayloadLength(loginDecoder));
         heldOrders.releaseAll();
         Frame filtered = replica.canAppend(epoch) ? loginFilter.filterInput(input, loginDecoder, link) : input;
-        if (append(filtered, loginDecoder.session(), loop.getNowNs()) && replica.canAppend(epoch)) {
+        if (append(filtered, loginDecoder.session(), 0) && replica.canAppend(epoch)) {
             loginFilter.onLoginSequenced(filtered.decode(loginDecoder));
         }
     }
@@ -148,7 +157,7 @@ final class InputReceiver {
         MarkInputDecoder mark = input.decode(new MarkInputDecoder());
         checkInput(input, mark.session(), input.getPayloadLength(mark));
         heldOrders.releaseAll();
-        append(input, mark.session(), loop.getNowNs());
+        append(input, mark.session(), 0);
     }
 
     // A malformed input must not be journaled: it would stop every replica, again at each replay.
@@ -158,25 +167,26 @@ final class InputReceiver {
         }
     }
 
-    /** The orders of one batch and one read have the same waits. */
-    private void measureWaits(long waitStartNs, long socketArrivalNs) {
+    /** The orders of one batch and one read have the same waits. No pause of this node excuses a wait upstream. */
+    private void measureWaits(long arrivalNs, long socketArrivalNs) {
         measuredNs = loop.getNowNs();
-        recentWaitStartNs = waitStartNs;
-        recentWaitNs = loop.getRunningClock().measureSinceNs(waitStartNs);
+        measuredArrivalNs = arrivalNs;
+        recentWaitNs = upstreamQueuedNs + loop.getRunningClock().measureSinceNs(arrivalNs);
         socketBusyNs = loop.getRunningClock().measureSinceNs(socketArrivalNs);
     }
 
     private void appendHeldOrder(Frame input) {
-        append(input, input.decode(heldOrderDecoder).session(), loop.getNowNs());
+        append(input, input.decode(heldOrderDecoder).session(), 0);
     }
 
-    /** Returns whether {@code input} is new to the journal. */
-    private boolean append(Frame input, int session, long waitStartNs) {
+    /** Returns whether {@code input} is new to the journal. It has waited {@code waitNs} beyond its queuedUs. */
+    private boolean append(Frame input, int session, long waitNs) {
         long linkSequence = nextLinkSequence++;
         if (progress == null || !replica.canAppend(epoch)) {
             return false;
         }
         disconnectMonitor.onInput(session);
-        return sequencer.appendLinkInput(progress, linkSequence, input, waitStartNs);
+        return sequencer.appendLinkInput(
+                progress, linkSequence, input, loop.getRunningClock().getNowNs() - waitNs);
     }
 }

@@ -42,6 +42,7 @@ final class LinkForwarder implements ConnectionHandler {
     private final InputTimeEncoder timeEncoder = new InputTimeEncoder();
     private final UnsafeBuffer timeFrame = Frame.allocate(timeEncoder);
     private long earlierQueuedNs;
+    private long batchArrivalNs = Long.MAX_VALUE;
     private long timedArrivalNs = Long.MIN_VALUE;
 
     LinkForwarder(
@@ -67,9 +68,10 @@ final class LinkForwarder implements ConnectionHandler {
             InputTimeDecoder time = frame.decode(timeDecoder);
             timeEncoder.sentNs(time.sentNs());
             earlierQueuedNs = time.queuedNs();
+            batchArrivalNs = gateway.getArrivalNs();
             appendInputTime();
         } else {
-            // The inputs of one InputTime can arrive in several reads, each with its own wait.
+            // The inputs of one InputTime can arrive in several reads, and the later ones have waited longer.
             if (frame.getType() == OrderInputDecoder.TEMPLATE_ID && timedArrivalNs != gateway.getArrivalNs()) {
                 appendInputTime();
             }
@@ -101,10 +103,11 @@ final class LinkForwarder implements ConnectionHandler {
         gateway.disconnect(DisconnectReason.CLOSED, "cannot forward: " + message);
     }
 
-    /** Adds the wait of the current read. The times and deadlines are already on the primary's clock. */
+    /** Adds the wait since the batch began to arrive. The times and deadlines are already on the primary's clock. */
     private void appendInputTime() {
         timedArrivalNs = gateway.getArrivalNs();
-        timeEncoder.queuedNs(earlierQueuedNs + loop.getRunningClock().measureSinceNs(timedArrivalNs));
+        timeEncoder.queuedNs(
+                earlierQueuedNs + loop.getRunningClock().measureSinceNs(Math.min(batchArrivalNs, timedArrivalNs)));
         appendToTarget(timeFrame, 0, timeFrame.capacity());
     }
 

@@ -39,6 +39,11 @@ public final class OrderLimits {
         return maxDelayNs;
     }
 
+    /** See {@link RunningClock#getNowNs}. */
+    public long getRunningNs() {
+        return runningClock.getNowNs();
+    }
+
     /** Returns {@code earlierQueuedNs} plus the wait in this node since the monotonic time {@code waitStartNs}. */
     public long measureWaitNs(long earlierQueuedNs, long waitStartNs) {
         return earlierQueuedNs + runningClock.measureSinceNs(waitStartNs);

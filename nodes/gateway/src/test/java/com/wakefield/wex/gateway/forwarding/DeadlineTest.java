@@ -189,6 +189,50 @@ class DeadlineTest {
     }
 
     @Test
+    void shouldCountTheGatewaysWorkBeforeItsWriteWhileThePrimaryIsPaused() {
+        SimulatedProcess gateway = routeThrough(Hop.GATEWAY);
+        SimulatedProcess primary = routeThrough(Hop.PRIMARY);
+        gateway.enableWriteDelay();
+        primary.pause();
+        gateway.pause();
+        member.sendOrder();
+        exchange.runForMs(1);
+
+        // Tasks run between an iteration's reads and its writes.
+        gateway.execute(() -> gateway.chargeCpuTime(MILLISECONDS.toNanos(6)));
+        gateway.resume();
+        exchange.runForMs(8);
+        primary.resume();
+
+        assertThat(member.takeAnswers()).extracting(Answer::type).containsExactly(ReportType.BUSY);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FORWARDER", "PRIMARY"})
+    void shouldCountTheGatewaysWorkAfterAPartialWrite(Hop nextHop) {
+        routeThrough(nextHop);
+        SimulatedProcess gateway = routeThrough(Hop.GATEWAY);
+        gateway.enableWriteDelay();
+        gateway.pause();
+        for (int count = 0; count < 40; count++) {
+            member.sendOrder();
+        }
+        exchange.runForMs(1);
+        exchange.getSimulation().getNetwork().setSocketBufferBytes(2_000);
+
+        gateway.setIterationListener(() -> {
+            gateway.setIterationListener(() -> {});
+            gateway.execute(() -> gateway.chargeCpuTime(MILLISECONDS.toNanos(6)));
+        });
+        gateway.resume();
+
+        assertThat(member.takeAnswers())
+                .anyMatch(Answer::isAccepted)
+                .anyMatch(answer -> answer.type() == ReportType.BUSY)
+                .allMatch(answer -> !answer.isAccepted() || answer.sequencingDelayNs() < MILLISECONDS.toNanos(5));
+    }
+
+    @Test
     void shouldRefuseAnOrderOnAnIdlePartitionWhoseBackupsAreSilent() {
         // Recent pauses lengthen the timeout after which a primary considers a backup dead.
         exchange.pauseNodes(exchange.getBackups(0));

@@ -47,7 +47,7 @@ public final class InputBatch {
         return size;
     }
 
-    /** Copies {@code input}, whose {@code queuedUs} lacks its wait since the monotonic time {@code waitStartNs}. */
+    /** Copies {@code input}, whose {@code queuedUs} lacks its wait since the running time {@code waitStartNs}. */
     public void add(Frame input, long waitStartNs) {
         input.getBuffer().getBytes(input.getOffset(), bytes, offsets[size], input.getLength());
         isOrder[size] = input.getType() == OrderInputDecoder.TEMPLATE_ID;
@@ -60,13 +60,10 @@ public final class InputBatch {
     public void applyLimits() {
         long backlogDelayNs = backlog.getMatcherDelayNs();
         boolean isStalled = backlog.isStalled();
-        long socketNs = 0;
+        long runningNs = limits.getRunningNs();
         for (int index = 0; index < size; index++) {
-            if (index == 0 || waitStartsNs[index] != waitStartsNs[index - 1]) {
-                socketNs = limits.measureWaitNs(0, waitStartsNs[index]);
-            }
             if (isOrder[index]) {
-                applyLimits(offsets[index], socketNs, backlogDelayNs, isStalled);
+                applyLimits(offsets[index], runningNs - waitStartsNs[index], backlogDelayNs, isStalled);
             }
         }
     }
