@@ -35,8 +35,11 @@ test=matching.CancelFinalityTest#shouldAnswerAnExpiredOrderWithBusyAndUseUpItsId
 test=matching.CancelFinalityTest#shouldAnswerAnExpiredOrderWithBusyAndUseUpItsId \
   define_mutation busy-for-an-expired-duplicate RequestQueue \
   'if (!hasNewOrderId(session, request)) {' 'if (!hasNewOrderId(session, request) && !request.isExpired) {'
+test=matching.SymbolCollisionTest \
+  define_mutation trust-the-tag-of-a-symbol RequestQueue \
+  'state.bookTable.verifyCandidateIndex(request.symbol, request.listingIndex)' 'request.listingIndex'
 define_mutation match-expired-orders RequestQueue \
-  'request.isExpired' 'false'
+  'request.isExpired ||' ''
 define_mutation mass-cancel-needs-a-new-id RequestQueue \
   'request.firstLoginNumber == 0 &&' ''
 define_mutation retried-mass-cancel-reaches-later-orders LoginHistory \

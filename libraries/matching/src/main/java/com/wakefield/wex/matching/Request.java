@@ -63,7 +63,9 @@ public final class Request {
 
     boolean hasAttributes;
 
-    /** The listing index of {@link #symbol}, which the queue looks up. */
+    /**
+     * The listing index of {@link #symbol}. It is a {@link BookTable#findCandidateIndex} until the request is applied.
+     */
     public int listingIndex;
 
     /** The {@link OrderIndex} bucket of {@link #getIndexedOrderId}, which the queue looks up. */
@@ -92,6 +94,11 @@ public final class Request {
     /** Returns false for an exempt one. */
     boolean isShortSale() {
         return hasAttributes && getAttributes().getShortSale() == ShortSale.SHORT;
+    }
+
+    /** Returns whether this is an enter or replace that the primary has refused. Its symbol is then irrelevant. */
+    boolean isExpiredOrder() {
+        return isExpired && action != CANCEL && action != MASS_CANCEL;
     }
 
     public boolean isListed() {

@@ -105,7 +105,8 @@ public final class RequestQueue {
         OrderIndex orderIndex = state.orderIndex;
         for (int index = 0; index < requestCount; index++) {
             Request request = requests[index];
-            request.listingIndex = bookTable.findListingIndex(request.symbol);
+            request.listingIndex =
+                    request.isExpiredOrder() ? BookTable.NOT_LISTED : bookTable.findCandidateIndex(request.symbol);
             request.bucket = orderIndex.getBucket(request.session, request.getIndexedOrderId());
         }
     }
@@ -121,6 +122,7 @@ public final class RequestQueue {
         if (session == null || !session.isCurrentLogin(request.loginNumber)) {
             return;
         }
+        request.listingIndex = state.bookTable.verifyCandidateIndex(request.symbol, request.listingIndex);
         reports.beginAnswer(request.requestId, request.queuedUs);
         if (request.action == Request.CANCEL) {
             applyCancel(session, request);

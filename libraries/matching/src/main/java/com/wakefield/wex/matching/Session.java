@@ -90,6 +90,13 @@ public final class Session {
         contraAttribute = Arrays.copyOf(attribute.toByteArray(), BitUtil.align(contraAttributeLength, Long.BYTES));
     }
 
+    /**
+     * Loads the cache lines that a request reads, and returns a sum that keeps the compiler from removing the loads.
+     */
+    public int loadCacheLines() {
+        return id + loginNumber + latestIds.getEntryCount();
+    }
+
     boolean isCurrentLogin(int number) {
         return number == loginNumber && number != 0;
     }

@@ -49,6 +49,10 @@ public final class LatestIdIndex {
         this.chunks = chunks;
     }
 
+    public int getEntryCount() {
+        return size;
+    }
+
     /** Adds the order {@code handle}. Call {@link #sortEntries} next, unless {@code orderId} is the highest so far. */
     public void addOrder(long orderId, int handle) {
         if (size >>> CHUNK_SHIFT == chunkHandles.size()) {

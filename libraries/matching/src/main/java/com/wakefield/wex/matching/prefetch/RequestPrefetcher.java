@@ -60,31 +60,35 @@ public final class RequestPrefetcher {
         }
         classifyRequests(requests, requestCount);
         queueTargetBuckets(requests);
+        loadSessions(requests, requestCount);
+        loads.flush();
         for (int index = 0; index < enterCount; index++) {
             queueEnter(requests[enterIndexes[index]]);
         }
-        loadLevelsAndLinkedOrders();
+        levels.finishSearches();
+        loads.flush();
         queueSecondOrdersOfBuckets(requests);
+        loads.flush();
         for (int index = 0; index < crossedSideCount; index++) {
             loads.addFilledOrder(orders.getAddress(state.levels.getFirstOrder(crossedSides[index])));
         }
-        loads.flush();
         for (int index = 0; index < targetCount; index++) {
             queueTarget(requests[targetIndexes[index]]);
         }
-        loadLevelsAndLinkedOrders();
+        levels.finishSearches();
+        loads.flush();
+        loads.flush();
     }
 
-    /** Loads the sessions, and partitions the requests by action without an unpredictable branch. */
+    /** Queues the books, and partitions the requests that can reach one by action, without an unpredictable branch. */
     private void classifyRequests(Request[] requests, int requestCount) {
         enterCount = 0;
         targetCount = 0;
         crossedSideCount = 0;
         for (int index = 0; index < requestCount; index++) {
             Request request = requests[index];
-            Session session = state.findSession(request.session);
-            if (session != null && request.isListed() && session.hasDenseList(request.listingIndex)) {
-                loadedSum += session.lastReportSequence + session.id;
+            if (request.isListed()) {
+                loads.addAddress(state.bookTable.getAddress(request.listingIndex));
                 int enterBit = request.getEnterBit();
                 enterIndexes[enterCount] = index;
                 targetIndexes[targetCount] = index;
@@ -92,6 +96,17 @@ public final class RequestPrefetcher {
                 targetCount += 1 - enterBit;
             }
         }
+    }
+
+    private void loadSessions(Request[] requests, int requestCount) {
+        long sum = 0;
+        for (int index = 0; index < requestCount; index++) {
+            Session session = state.findSession(requests[index].session);
+            if (session != null) {
+                sum += session.loadCacheLines();
+            }
+        }
+        loadedSum += sum;
     }
 
     private void queueTargetBuckets(Request[] requests) {
@@ -110,8 +125,10 @@ public final class RequestPrefetcher {
         } else {
             long side = Book.getSide(book, request.side);
             levels.addLevel(side, BookSide.toKey(side, request.price), OrderList.LAST_OFFSET);
-            loads.addOrderLink(
-                    state.getSession(request.session).getDenseList(request.listingIndex) + OrderList.LAST_OFFSET);
+            Session session = state.findSession(request.session);
+            if (session != null && session.hasDenseList(request.listingIndex)) {
+                loads.addOrderLink(session.getDenseList(request.listingIndex) + OrderList.LAST_OFFSET);
+            }
             loads.addAddress(request.bucket);
         }
     }
@@ -139,11 +156,5 @@ public final class RequestPrefetcher {
         if (request.action == Request.REPLACE) {
             levels.addLevel(side, BookSide.toKey(side, request.price), OrderList.LAST_OFFSET);
         }
-    }
-
-    private void loadLevelsAndLinkedOrders() {
-        levels.finishSearches();
-        loads.flush();
-        loads.flush();
     }
 }
