@@ -3,7 +3,7 @@
 **Problem.** With two slices per iteration, the full surge got 2.1 and 3.8% busy replies on a quiet host, and 6.3% with 3% of the CPU time withheld. The targets are 0.01 and 0.5%. Eight slices, and four on backups, gave 0.27, 0.25 and 1.7%,
 but fail the simulated start of an overload in `OverloadDelayTest`.
 
-**Decision.** A primary applies slices up to a quarter of its backlog, at least 8 KiB and at most 32. A backup still applies one. That lowered the refusals in each of four runs, by 16 to 64%. **Both targets are still missed by far.**
+**Decision.** A primary applies slices up to a quarter of its backlog, at least 8 KiB and at most 32. A backup applied one, and [now does the same](burst-drain.md). That lowered the refusals in each of four runs, by 16 to 64%. **Both targets are still missed by far.**
 
 ## Method
 

@@ -275,6 +275,12 @@ test=replication.recovery.RecoveryFromSnapshotTest#shouldNotCountTheSnapshotOfAR
 test=gateway.forwarding.OverloadDelayTest#shouldDrainTheBacklogOfAPrimaryThatSendsReports \
   define_mutation apply-one-slice-at-the-primary ReplicaProtocol \
   'applier.getPosition() < endPosition' 'false'
+test=gateway.forwarding.OverloadDelayTest#shouldKeepUpOnBackupsWhoseIterationsAreSlow \
+  define_mutation apply-one-slice-at-a-backup ReplicaProtocol \
+  'applier.getPosition() < endPosition' 'state.isPrimary() && applier.getPosition() < endPosition'
+test=partition.ReplicaNodeTest#shouldSendABurstBeforeLoggingItsReports \
+  define_mutation snapshot-without-the-deferred-output Snapshotter \
+  'applier.getStateMachine().appendDeferredOutput();' ''
 test=gateway.forwarding.OverloadDelayTest#shouldMatchMorePerIterationWhenThePrimarysBacklogIsLarger \
   define_mutation ignore-the-backlog-of-a-lagging-primary ReplicaProtocol \
   'backlogLength / LAGGING_BACKLOG_DIVISOR' '0'

@@ -15,6 +15,13 @@ public interface StateMachine extends AutoCloseable {
     /** Applies a saved entry. The effect, and what is appended to {@code output}, may depend only on the journal. */
     void apply(LogRecord entry, OutputAppender output);
 
+    /** Returns whether a part of the applied entries' output is yet to be appended. Only a live instance defers any. */
+    default boolean hasDeferredOutput() {
+        return false;
+    }
+
+    default void appendDeferredOutput() {}
+
     /** Returns the pipeline to which the live instance is offered saved entries, if it has one. */
     default @Nullable EntryPipeline getPipeline() {
         return null;

@@ -114,6 +114,11 @@ final class LinkServer implements Acceptor {
         return workCount;
     }
 
+    /** See {@link ReportSubscriptions#logDeferredReports}. */
+    int logDeferredReports() {
+        return subscriptions.logDeferredReports();
+    }
+
     @Override
     public String findPassword(String username) {
         return config.clusterSecret();

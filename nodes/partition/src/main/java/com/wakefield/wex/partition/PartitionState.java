@@ -6,6 +6,7 @@ import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.partition.history.StreamHistories;
 import com.wakefield.wex.partition.pipeline.MatcherPipeline;
 import com.wakefield.wex.partition.reports.ClockSteps;
+import com.wakefield.wex.partition.reports.LiveFrameCache;
 import com.wakefield.wex.partition.reports.OpenBlocks;
 import com.wakefield.wex.partition.reports.ReportBlock;
 import com.wakefield.wex.partition.reports.SessionReports;
@@ -78,6 +79,8 @@ public final class PartitionState implements StateMachine {
     private final CRC32C entryCrc = new CRC32C();
     private @Nullable OutputAppender output;
     private @Nullable Listener listener;
+    private @Nullable LiveFrameCache frameCache;
+    private long entryPosition;
     private long stateHash;
 
     /** Creates a state that matches on {@code matcherExecutor}, or on the calling thread if that is null. */
@@ -133,7 +136,26 @@ public final class PartitionState implements StateMachine {
         this.listener = listener;
     }
 
+    /** Returns a cache that gets the reports from {@code position} on. They are then logged only through it. */
+    LiveFrameCache createFrameCache(long position) {
+        frameCache = new LiveFrameCache(position, this::logBatch);
+        return frameCache;
+    }
+
+    @Override
+    public boolean hasDeferredOutput() {
+        return frameCache != null && frameCache.hasUnloggedReports();
+    }
+
+    @Override
+    public void appendDeferredOutput() {
+        if (frameCache != null) {
+            frameCache.logAllReports();
+        }
+    }
+
     public TradeLog getTradeLog() {
+        appendDeferredOutput();
         return tradeLog;
     }
 
@@ -143,10 +165,12 @@ public final class PartitionState implements StateMachine {
     }
 
     public SessionReports getReports(int session) {
+        appendDeferredOutput();
         return reportsBySession.get(session);
     }
 
     public ReportBlock copyOpenBlock(int session) {
+        appendDeferredOutput();
         return openBlocks.copyBlock(session);
     }
 
@@ -161,6 +185,7 @@ public final class PartitionState implements StateMachine {
             listener.onEntryStart();
         }
         output = entryOutput;
+        entryPosition = entry.getPosition();
         entryCrc.reset();
         clockSteps.onEntry(entry);
         streamHistories.onEntry(entry);
@@ -180,6 +205,7 @@ public final class PartitionState implements StateMachine {
 
     @Override
     public void writeSnapshot(DataOutput snapshot) throws IOException {
+        appendDeferredOutput();
         snapshot.writeInt(SNAPSHOT_VERSION);
         snapshot.writeLong(stateHash);
         snapshot.writeInt(sequencesByLinkId.size());
@@ -274,11 +300,20 @@ public final class PartitionState implements StateMachine {
 
     private void recordBatch(ReportBatch batch) {
         entryCrc.update(batch.getFrames(), 0, batch.getLength());
-        openBlocks.prefetchBlocks(batch);
-        logReports(batch, requireNonNull(output));
+        trackStreams(batch);
+        if (frameCache == null) {
+            logBatch(batch);
+        } else {
+            frameCache.addReports(entryPosition, batch);
+        }
         if (listener != null) {
             listener.onReports(batch);
         }
+    }
+
+    private void logBatch(ReportBatch batch) {
+        openBlocks.prefetchBlocks(batch);
+        logReports(batch, requireNonNull(output));
     }
 
     private void logReports(ReportBatch batch, OutputAppender entryOutput) {
@@ -288,11 +323,19 @@ public final class PartitionState implements StateMachine {
         for (int offset = 0; offset < length; offset += ReportBatch.getFrameLength(frames, offset)) {
             int session = ReportBatch.getSession(frames, offset);
             if (openBlocks.addReport(session, frames, offset)) {
-                getReports(session).addSealedBlock(openBlocks.sealBlock(session, entryOutput));
+                reportsBySession.get(session).addSealedBlock(openBlocks.sealBlock(session, entryOutput));
             }
             if (TradeLog.isTradeReport(ReportBatch.getReportType(frames, offset))) {
                 tradeLog.recordReport(frames, offset, entryOutput);
             }
+        }
+    }
+
+    private void trackStreams(ReportBatch batch) {
+        byte[] frames = batch.getFrames();
+        int length = batch.getLength();
+        for (int offset = 0; offset < length; offset += ReportBatch.getFrameLength(frames, offset)) {
+            int session = ReportBatch.getSession(frames, offset);
             if (clockSteps.countReport(session) || !streamHistories.isCurrent(session)) {
                 recordStreamChanges(batch.getReport(offset));
             }

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * One replica of a partition: it sequences gateways' inputs when primary, matches saved inputs, and serves the results.
  */
 public final class ReplicaNode implements ManagedNode, ReplicatedNode {
+    private final EventLoop loop;
     private final ClusterConfig config;
     private final int partition;
     private final Disk disk;
@@ -61,6 +62,7 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
             NodeConfig node,
             LogSizes logSizes,
             @Nullable Executor matcherExecutor) {
+        this.loop = loop;
         this.config = config;
         this.disk = disk;
         this.partition = node.partition();
@@ -135,9 +137,14 @@ public final class ReplicaNode implements ManagedNode, ReplicatedNode {
     private int doWork(long nowNs) {
         sequencer.finishEntry();
         marketMonitor.recordNewCommands();
-        return replica.doWork(nowNs)
+        long appliedPosition = replica.getAppliedPosition();
+        int workCount = replica.doWork(nowNs)
                 + linkServer.doWork(nowNs)
                 + replica.getFollowerServer().doWork();
+        return workCount
+                + (replica.getAppliedPosition() == appliedPosition && !loop.hasReadBacklog()
+                        ? linkServer.logDeferredReports()
+                        : 0);
     }
 
     private void checkJournalIdentity() {

@@ -132,9 +132,13 @@ final class ReportReplayer {
         scopesBySession.clear();
     }
 
+    boolean hasPacedReplays() {
+        return !pacedSessions.isEmpty();
+    }
+
     /** A session that trades while it replays gets twice its own rate in addition, or it might never catch up. */
     void onLiveReport(int session) {
-        if (!pacedSessions.isEmpty() && pacedSessions.contains(session)) {
+        if (pacedSessions.contains(session)) {
             nextBlockNs -= 2 * BLOCK_INTERVAL_NS / ReportBlock.CAPACITY;
         }
     }

@@ -1,11 +1,14 @@
 package com.wakefield.wex.partition;
 
+import static java.util.Objects.requireNonNull;
+
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.matching.OrderBook;
 import com.wakefield.wex.partition.reports.ClockSteps;
 import com.wakefield.wex.partition.reports.LiveFrameCache;
 import com.wakefield.wex.partition.reports.SessionFrameEncoder;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.ReportBatch;
 import com.wakefield.wex.protocol.Reports;
 import com.wakefield.wex.protocol.codec.ListedSymbolEncoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
@@ -29,8 +32,6 @@ final class ReportSender {
     /** Replays have the same limit as live reports. With a lower one, live traffic would starve them. */
     private static final int MAX_PENDING_BYTES = 4 << 20;
 
-    private static final int NOTHING_QUEUED = -1;
-
     private final Replica<PartitionState> replica;
     private final Connection connection;
     private final ReportSubscriptions subscriptions;
@@ -44,8 +45,6 @@ final class ReportSender {
     private boolean isLive;
     private boolean hasReplayed;
     private int sentSymbolCount;
-    private int queuedStartOffset;
-    private int queuedEndOffset = NOTHING_QUEUED;
 
     ReportSender(
             EventLoop loop, Replica<PartitionState> replica, Connection connection, ReportSubscriptions subscriptions) {
@@ -108,7 +107,6 @@ final class ReportSender {
         hasReplayed |= isLive && hasSessions();
         isLive = false;
         subscriptions.setLive(this, false);
-        queuedEndOffset = NOTHING_QUEUED;
         skippedSessions.clear();
         replayer.cancelAllReplays();
     }
@@ -117,29 +115,29 @@ final class ReportSender {
         stopReports();
         sessions.stream().forEach(session -> subscriptions.remove(session, this));
         sessions.clear();
+        subscriptions.onClose(this);
     }
 
-    /** Adjacent reports of {@code buffer} are copied together. Call {@link #sendQueuedReports} after the last. */
-    void queueLiveReport(int session, DirectBuffer buffer, int offset, int length) {
+    /**
+     * Sends the reports from {@code startOffset} up to {@code endOffset} of {@code buffer}, which wraps a whole array.
+     */
+    void sendLiveReports(DirectBuffer buffer, int startOffset, int endOffset) {
         if (!isLive) {
             return;
         }
-        replayer.onLiveReport(session);
-        if (offset != queuedEndOffset) {
-            sendQueuedReports(buffer);
-            if (connection.getPendingBytes() >= MAX_PENDING_BYTES) {
-                skipReport(session);
-                return;
+        boolean isFull = connection.getPendingBytes() >= MAX_PENDING_BYTES;
+        if (isFull || replayer.hasPacedReplays()) {
+            byte[] frames = requireNonNull(buffer.byteArray());
+            for (int offset = startOffset; offset < endOffset; offset += ReportBatch.getFrameLength(frames, offset)) {
+                int session = ReportBatch.getSession(frames, offset);
+                replayer.onLiveReport(session);
+                if (isFull) {
+                    skipReport(session);
+                }
             }
-            queuedStartOffset = offset;
         }
-        queuedEndOffset = offset + length;
-    }
-
-    void sendQueuedReports(DirectBuffer buffer) {
-        if (queuedEndOffset != NOTHING_QUEUED) {
-            connection.appendFrames(buffer, queuedStartOffset, queuedEndOffset - queuedStartOffset);
-            queuedEndOffset = NOTHING_QUEUED;
+        if (!isFull) {
+            connection.appendFrames(buffer, startOffset, endOffset - startOffset);
         }
     }
 
@@ -192,8 +190,7 @@ final class ReportSender {
             return;
         }
         if (frame.getType() == ReportDecoder.TEMPLATE_ID) {
-            queueLiveReport(session, frame.getBuffer(), frame.getOffset(), frame.getLength());
-            sendQueuedReports(frame.getBuffer());
+            sendLiveReports(frame.getBuffer(), frame.getOffset(), frame.getOffset() + frame.getLength());
         } else {
             sendLiveFrame(session, frame);
         }

@@ -8,18 +8,30 @@ import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ReportBatch;
 import com.wakefield.wex.protocol.history.StreamHistory;
 import com.wakefield.wex.replication.consensus.Replica;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.agrona.collections.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Passes each live frame to the gateway connections that have registered its session, and caches it for the others. */
 final class ReportSubscriptions implements PartitionState.Listener {
+    /** About 30 us per iteration, for which the next input can wait. */
+    private static final int MAX_LOGGED_BATCH_COUNT = 4;
+
+    private static final ReportSender[] NO_SENDERS = {};
+
     private final Replica<PartitionState> replica;
-    private final SessionTable<ReportSender[]> sendersBySession = new SessionTable<>(() -> new ReportSender[0]);
+    private final SessionTable<ReportSender[]> sendersBySession = new SessionTable<>(() -> NO_SENDERS);
+
+    /** Sessions with the same senders share one array, so that their adjacent reports are passed on together. */
+    private final Map<List<ReportSender>, ReportSender[]> senderArrays = new HashMap<>();
+
     private final SessionFrameEncoder encoder = new SessionFrameEncoder();
     private final MatchTimer matchTimer;
     private @Nullable PartitionState observedState;
-    private LiveFrameCache cache = new LiveFrameCache(Long.MAX_VALUE);
-    private ReportSender[] liveSenders = {};
+    private LiveFrameCache cache = new LiveFrameCache(Long.MAX_VALUE, batch -> {});
+    private ReportSender[] liveSenders = NO_SENDERS;
     private long entryPosition;
 
     ReportSubscriptions(Replica<PartitionState> replica, MatchTimer matchTimer) {
@@ -32,7 +44,7 @@ final class ReportSubscriptions implements PartitionState.Listener {
         PartitionState state = replica.getStateMachine();
         if (observedState != state) {
             observedState = state;
-            cache = new LiveFrameCache(replica.getAppliedPosition());
+            cache = state.createFrameCache(replica.getAppliedPosition());
             state.setListener(this);
         }
     }
@@ -41,12 +53,30 @@ final class ReportSubscriptions implements PartitionState.Listener {
         return cache;
     }
 
+    /** Call this in an iteration that has applied no entry. Returns a positive number if it has logged reports. */
+    int logDeferredReports() {
+        int batchCount = 0;
+        while (batchCount < MAX_LOGGED_BATCH_COUNT
+                && cache.hasUnloggedReports()
+                && observedState == replica.getStateMachine()
+                && !replica.getOutputLog().isBacklogFull()) {
+            cache.logBatch();
+            batchCount++;
+        }
+        return batchCount;
+    }
+
     void add(int session, ReportSender sender) {
-        sendersBySession.set(session, ArrayUtil.add(sendersBySession.get(session), sender));
+        setSenders(session, ArrayUtil.add(sendersBySession.get(session), sender));
     }
 
     void remove(int session, ReportSender sender) {
-        sendersBySession.set(session, ArrayUtil.remove(sendersBySession.get(session), sender));
+        setSenders(session, ArrayUtil.remove(sendersBySession.get(session), sender));
+    }
+
+    /** Call this once {@code sender} has no sessions. */
+    void onClose(ReportSender sender) {
+        senderArrays.keySet().removeIf(senders -> senders.contains(sender));
     }
 
     void setLive(ReportSender sender, boolean isLive) {
@@ -87,22 +117,26 @@ final class ReportSubscriptions implements PartitionState.Listener {
     @Override
     public void onReports(ReportBatch batch) {
         matchTimer.onReports(batch);
-        cache.addReports(entryPosition, batch);
         if (liveSenders.length == 0) {
+            // No reply waits, and the newest batch is still in the processor's cache. The second drains a queue.
+            cache.logBatch();
+            if (cache.hasUnloggedReports()) {
+                cache.logBatch();
+            }
             return;
         }
         byte[] frames = batch.getFrames();
         int offset = 0;
         while (offset < batch.getLength()) {
-            int session = ReportBatch.getSession(frames, offset);
-            int length = ReportBatch.getFrameLength(frames, offset);
-            for (ReportSender sender : sendersBySession.get(session)) {
-                sender.queueLiveReport(session, batch.getBuffer(), offset, length);
+            int startOffset = offset;
+            ReportSender[] senders = sendersBySession.get(ReportBatch.getSession(frames, offset));
+            do {
+                offset += ReportBatch.getFrameLength(frames, offset);
+            } while (offset < batch.getLength()
+                    && sendersBySession.get(ReportBatch.getSession(frames, offset)) == senders);
+            for (ReportSender sender : senders) {
+                sender.sendLiveReports(batch.getBuffer(), startOffset, offset);
             }
-            offset += length;
-        }
-        for (ReportSender sender : liveSenders) {
-            sender.sendQueuedReports(batch.getBuffer());
         }
     }
 
@@ -121,6 +155,10 @@ final class ReportSubscriptions implements PartitionState.Listener {
     @Override
     public void onLogin(int session) {
         publishFrame(session, encodeStatus(session, false));
+    }
+
+    private void setSenders(int session, ReportSender[] senders) {
+        sendersBySession.set(session, senderArrays.computeIfAbsent(List.of(senders), unused -> senders));
     }
 
     private void publishFrame(int session, Frame frame) {

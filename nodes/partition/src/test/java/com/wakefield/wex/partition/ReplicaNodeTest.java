@@ -34,6 +34,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
@@ -72,6 +73,29 @@ class ReplicaNodeTest {
         waitUntilReady();
 
         assertThat(replayReports(backup, 6000)).isEqualTo(liveReports);
+    }
+
+    /** Snapshots fall due during the burst, and their replay checks the output position that they were given. */
+    @Test
+    void shouldSendABurstBeforeLoggingItsReports() {
+        NodeConfig backup = findReplica(Node.Role.BACKUP);
+        Replica<?> replica = nodes.get(backup).getReplica();
+        TestLink source = connectLink(backup);
+        long startPosition = replica.getAppliedPosition();
+        AtomicBoolean hasDeferred = new AtomicBoolean();
+        simulation.runFor(Duration.ofMillis(10));
+        processes.get(backup).getLoop().addAgent(nowNs -> {
+            hasDeferred.compareAndSet(false, replica.getStateMachine().hasDeferredOutput());
+            return 0;
+        });
+
+        List<String> liveReports = enterOrders(20_000).getReports();
+
+        assertThat(source.getReports()).isEqualTo(liveReports);
+        assertThat(hasDeferred).isTrue();
+        assertThat(replica.getStateMachine().hasDeferredOutput()).isFalse();
+        waitUntil(() -> replica.getSnapshotPosition() > startPosition);
+        assertThat(replayReports(backup, 20_000)).isEqualTo(liveReports);
     }
 
     @Test

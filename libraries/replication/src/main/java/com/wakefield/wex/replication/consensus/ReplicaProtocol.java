@@ -42,10 +42,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** The side of a {@link Replica} that faces its peers: polls the parts of the protocol and routes messages to them. */
 final class ReplicaProtocol implements PeerSet.Handler {
     /** More than a full entry. A busy primary appends that much per iteration, and must also drain its backlog. */
-    private static final int MIN_PRIMARY_APPLY_LENGTH = 8 * 1024;
+    private static final int MIN_APPLY_LENGTH = 8 * 1024;
 
     /** About 2,300 orders, for which replication and the gateways' inputs wait. */
-    private static final int MAX_PRIMARY_APPLY_LENGTH = 32 * 1024;
+    private static final int MAX_APPLY_LENGTH = 32 * 1024;
 
     /** With a larger part of the backlog per iteration, gateways would learn too late that an overload has begun. */
     private static final int BACKLOG_DIVISOR = 4;
@@ -230,17 +230,14 @@ final class ReplicaProtocol implements PeerSet.Handler {
         return workCount;
     }
 
-    /**
-     * A backup applies one slice. A primary's iterations cost more, so it applies slices up to a length, but none while
-     * it may lag and has input to sequence.
-     */
+    /** Applies slices up to a length, but none while a primary may lag and has input to sequence. */
     private int applySavedEntries() {
         Applier<?> applier = storage.getApplier();
         long position = applier.getPosition();
         if (loop.hasReadBacklog() && getLeadingAppliedPosition() - position < getAllowedLagLength()) {
             return 0;
         }
-        long endPosition = position + (state.isPrimary() ? computeApplyLength(state.getSavedPosition() - position) : 0);
+        long endPosition = position + computeApplyLength(state.getSavedPosition() - position);
         int workCount = 0;
         do {
             position = applier.getPosition();
@@ -255,12 +252,15 @@ final class ReplicaProtocol implements PeerSet.Handler {
         return state.isPrimary() && !listener.isAwaitingResults() ? MAX_PRIMARY_LAG_LENGTH : 0;
     }
 
-    /** A primary that may lag spreads each sync's entries over the shortest iterations that keep up. */
+    /**
+     * An iteration ends with a write to each consumer, so a backlog drains faster in longer ones. A primary that may
+     * lag spreads each sync's entries over the shortest iterations that keep up.
+     */
     private long computeApplyLength(long backlogLength) {
         if (getAllowedLagLength() > 0) {
-            return Math.min(MAX_PRIMARY_APPLY_LENGTH, backlogLength / LAGGING_BACKLOG_DIVISOR);
+            return Math.min(MAX_APPLY_LENGTH, backlogLength / LAGGING_BACKLOG_DIVISOR);
         }
-        return Math.max(MIN_PRIMARY_APPLY_LENGTH, Math.min(MAX_PRIMARY_APPLY_LENGTH, backlogLength / BACKLOG_DIVISOR));
+        return Math.max(MIN_APPLY_LENGTH, Math.min(MAX_APPLY_LENGTH, backlogLength / BACKLOG_DIVISOR));
     }
 
     @Override

@@ -101,6 +101,7 @@ public final class Snapshotter<S extends StateMachine> {
         long previousPosition =
                 targets.isEmpty() ? newestPosition : targets.getLast().position();
         if ((mayStart || !targets.isEmpty()) && applier.getPosition() - previousPosition >= intervalBytes) {
+            applier.getStateMachine().appendDeferredOutput();
             targets.add(new Target(
                     applier.getPosition(),
                     outputLog.getEndPosition(),

@@ -206,6 +206,7 @@ public final class Storage<S extends StateMachine> implements AutoCloseable {
     public boolean isIdle() {
         return syncer.isIdle()
                 && applier.getPosition() == journal.getEndPosition()
+                && !applier.getStateMachine().hasDeferredOutput()
                 && outputLog.getWrittenPosition() == outputLog.getEndPosition();
     }
 

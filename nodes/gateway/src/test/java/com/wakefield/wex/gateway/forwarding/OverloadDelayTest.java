@@ -151,6 +151,30 @@ class OverloadDelayTest {
         });
     }
 
+    /** Each iteration of the backups takes 0.3 ms, in which more orders arrive than one slice has. */
+    @Test
+    void shouldKeepUpOnBackupsWhoseIterationsAreSlow() {
+        waitForStableReportSource();
+        List<Replica<?>> backups = new ArrayList<>();
+        for (NodeConfig node : exchange.getBackups(0)) {
+            SimulatedProcess process = exchange.getProcess(node);
+            process.getLoop().addAgent(nowNs -> {
+                process.chargeCpuTime(3 * STEP_NS);
+                return 0;
+            });
+            backups.add(((ReplicaNode) exchange.getNode(node)).getReplica());
+        }
+        AtomicLong maxBacklogLength = new AtomicLong();
+        EventLoop loop = exchange.getSimulation().startProcess("test").getLoop();
+        loop.createTimer(() -> backups.forEach(backup -> maxBacklogLength.accumulateAndGet(
+                        backup.getSavedPosition() - backup.getAppliedPosition(), Math::max)))
+                .scheduleRepeating(MILLISECONDS.toNanos(1));
+
+        sendOrders(1.5, 60);
+
+        assertThat(maxBacklogLength.get()).isLessThan(64 * 1024);
+    }
+
     @ParameterizedTest
     @CsvSource({"8, 3", "16, 3", "12, 5"})
     void shouldDrainTheBacklogOfAPrimaryThatSendsReports(int backupPauseMs, int iterationStepCount) {

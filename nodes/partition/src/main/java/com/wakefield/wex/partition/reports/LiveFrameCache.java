@@ -2,20 +2,27 @@ package com.wakefield.wex.partition.reports;
 
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.ReportBatch;
+import com.wakefield.wex.transport.FatalException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * The most recent live frames of all sessions, in the journal's order. A gateway that changes its source gets the ones
  * that it has missed from here, with no replay per session. Each frame has the position at which its entry starts.
+ *
+ * <p>It is also the queue of the reports that are not yet in the output log, since no reply has to wait for that.
  */
 public final class LiveFrameCache {
     private static final int CHUNK_LENGTH = 64 * 1024;
 
     /** About 35,000 reports, which is several times what a gateway misses until it leaves a silent source. */
     private static final int MAX_CHUNK_COUNT = 64;
+
+    /** About 18,000 reports, or 20 ms of a partition's peak. Beyond that, adding a report logs an older one. */
+    private static final int MAX_UNLOGGED_CHUNK_COUNT = MAX_CHUNK_COUNT / 2;
 
     // A record is a position, a session, the length of its frames, and those.
     private static final int SESSION_OFFSET = Long.BYTES;
@@ -38,16 +45,30 @@ public final class LiveFrameCache {
     }
 
     private final ArrayDeque<Chunk> chunks = new ArrayDeque<>();
+    private final ArrayDeque<Chunk> unloggedChunks = new ArrayDeque<>();
+    private final ReportBatch loggedBatch = new ReportBatch();
+    private final Consumer<ReportBatch> logger;
     private final long firstPosition;
     private Chunk newestChunk = new Chunk();
     private long[] lastPositionsBySession = {};
     private long cachedPosition;
 
-    /** The caller adds the frames of each entry from {@code firstPosition} on. */
-    public LiveFrameCache(long firstPosition) {
+    /** The offset of the first unlogged record in the first of {@link #unloggedChunks}. */
+    private int unloggedOffset;
+
+    /** Set while {@link #logger} runs, and so for good after an exception. */
+    private boolean isLogging;
+
+    /**
+     * The caller adds the frames of each entry from {@code firstPosition} on. {@code logger} gets each report once, in
+     * order.
+     */
+    public LiveFrameCache(long firstPosition, Consumer<ReportBatch> logger) {
         this.firstPosition = firstPosition;
         this.cachedPosition = firstPosition;
+        this.logger = logger;
         chunks.add(newestChunk);
+        unloggedChunks.add(newestChunk);
     }
 
     public void addFrame(long position, int session, Frame frame) {
@@ -61,6 +82,44 @@ public final class LiveFrameCache {
         addRecord(position, REPORTS, batch.getBuffer(), 0, length);
         for (int offset = 0; offset < length; offset += ReportBatch.getFrameLength(frames, offset)) {
             setLastPosition(ReportBatch.getSession(frames, offset), position);
+        }
+    }
+
+    public boolean hasUnloggedReports() {
+        return unloggedChunks.size() > 1 || unloggedOffset < newestChunk.length || isLogging;
+    }
+
+    /** Passes the oldest unlogged reports to the logger, as many as fit in one batch. */
+    public void logBatch() {
+        if (isLogging) {
+            throw new FatalException("the output log has a half-appended batch of reports");
+        }
+        Chunk chunk = unloggedChunks.element();
+        int batchLength = 0;
+        while (unloggedOffset < chunk.length) {
+            int length = chunk.buffer.getInt(unloggedOffset + LENGTH_OFFSET);
+            if (chunk.buffer.getInt(unloggedOffset + SESSION_OFFSET) == REPORTS) {
+                if (batchLength > 0 && batchLength + length > ReportBatch.MAX_FRAME_OFFSET) {
+                    break;
+                }
+                chunk.buffer.getBytes(unloggedOffset + FRAMES_OFFSET, loggedBatch.getFrames(), batchLength, length);
+                batchLength += length;
+            }
+            unloggedOffset += FRAMES_OFFSET + length;
+        }
+        if (unloggedOffset == chunk.length && chunk != newestChunk) {
+            unloggedChunks.remove();
+            unloggedOffset = 0;
+        }
+        loggedBatch.setLength(batchLength);
+        isLogging = true;
+        logger.accept(loggedBatch);
+        isLogging = false;
+    }
+
+    public void logAllReports() {
+        while (hasUnloggedReports()) {
+            logBatch();
         }
     }
 
@@ -122,5 +181,9 @@ public final class LiveFrameCache {
             cachedPosition = newestChunk.lastPosition + 1;
         }
         chunks.add(newestChunk);
+        unloggedChunks.add(newestChunk);
+        while (unloggedChunks.size() > MAX_UNLOGGED_CHUNK_COUNT) {
+            logBatch();
+        }
     }
 }

@@ -1,0 +1,55 @@
+# Draining a burst
+
+**Problem.** After a late sync of 15 ms, 11,000 orders wait for a partition's matcher, and new orders are refused once the oldest has waited 5 ms. At 750,000 orders/s, a backup needed about 0.75 µs per order of a backlog,
+so it gained on the arrivals only slowly.
+
+## Where the time went
+
+fb8cf2fe with one partition at 750,000 orders/s, four gateways and 16 CPUs of a busy EPYC guest. Timer samples of the event loops, in ns per order:
+
+| | Backup | Primary |
+|---|---|---|
+| Unpacking; finding the symbol and the bucket | 37; 63 | 36; 69 |
+| Prefetching: the loads; their addresses | 96; 59 | 99; 63 |
+| Matching and encoding reports | 120 | 135 |
+| The report log | 110 | 115 |
+| Routing reports, copies and checksums | 80 | 57 |
+| Receiving, limiting and packing orders | | 170 |
+| Socket writes; reads; waking the journal writer | 139; 41; 16 | 168; 203; 20 |
+| Polling, and the rest | 570 | 200 |
+
+The fixes since c99d415 had added nothing: its journal replayed in 0.95 to 1.02 of its time, in one process, where identical builds differ by 4%.
+
+**The limit.** On this machine an independent load that misses the caches costs 12 to 17 ns, and a dependent one 160. A process has about 5 MB of the third-level cache. An order of the surge touches some 6 cold lines in the
+books and 3 for its reports, so memory needs 130 ns. Java has no prefetch instruction, so that adds to the computing, about 200 ns, instead of overlapping it.
+
+## Each change
+
+A temporary probe stopped all replicas from applying for 8 ms in every 100, and timed the drain. The variants alternated in one run, with 41 to 43 drains each. The figures are those of the two backups.
+
+| | Drain, ms | ns per order |
+|---|---|---|
+| One slice per iteration, reports logged at once | 7.3, 7.7 | 701, 692 |
+| A backup applies a quarter of its backlog per iteration, 8 to 32 KiB | 6.0, 5.4 | 628, 583 |
+| Instead, reports are logged after the burst | 6.0, 5.5 | 609, 578 |
+| **Both** | **5.2, 4.9** | **566, 527** |
+
+- **Longer iterations.** Each iteration ends with a write to each gateway, of about 8 µs. Backups now follow the rule of a [primary that sends reports](primary-backlog.md). Four fixed slices had failed the start of an overload there; a part of the backlog passes.
+- **Logging later.** No reply waits for the output log. The cache of live frames already had every report, so it is also the log's queue, at no further copy before the reply. An iteration that applies nothing logs 256 reports.
+  A reader of the log's index, or a snapshot, first logs all. The queue holds 18,000 reports, so a lasting overload runs at the old speed. A replica that sends no reports defers none.
+- **Symbols.** The lookup compared the symbol in the book's record, and that load, in a loop of 45 instructions with a dependent branch, was 6% of the replay. A slot now has a tag, the prefetcher loads the books and sessions in short loops,
+  and the symbol is verified when the request is applied. The replay takes 0.93 to 0.97 of the time, in publishers and snapshots too. An expired order no longer touches a book.
+- **Routing.** Sessions with the same gateways share one array, so a run of reports costs a comparison each and one copy. Each report had read its session's own array, which was usually a cache miss.
+
+All rows of the table have the last two changes.
+
+## What did not gain
+
+Ratios to the replay's time, in three rounds:
+
+| Variant | Ratio |
+|---|---|
+| An order index for 300,000 orders instead of the reserved 2 million, so that it fits the cache | 0.99 to 1.00 |
+| Batches of 32 requests; of 192 | 0.99 to 1.01; 0.97 to 0.98 |
+| A bound: no lists of a session's orders | 0.89 to 0.93 |
+| A bound: no report log | 0.76 to 0.79 |
