@@ -33,9 +33,23 @@ public final class ByteArrays {
     }
 
     /** The caller must know that {@code array} has eight bytes from {@code offset}. */
-    static long getLongUnchecked(byte[] array, int offset) {
+    static long getLongUnchecked(byte[] array, long offset) {
         long word = UnsafeApi.getLong(array, ARRAY_BASE_OFFSET + offset);
         return IS_LITTLE_ENDIAN ? word : Long.reverseBytes(word);
+    }
+
+    static int getIntUnchecked(byte[] array, long offset) {
+        int word = UnsafeApi.getInt(array, ARRAY_BASE_OFFSET + offset);
+        return IS_LITTLE_ENDIAN ? word : Integer.reverseBytes(word);
+    }
+
+    /** Returns an unsigned byte. */
+    static long getByteUnchecked(byte[] array, long offset) {
+        return Byte.toUnsignedLong(UnsafeApi.getByte(array, ARRAY_BASE_OFFSET + offset));
+    }
+
+    static void putLongUnchecked(byte[] array, long offset, long value) {
+        UnsafeApi.putLong(array, ARRAY_BASE_OFFSET + offset, IS_LITTLE_ENDIAN ? value : Long.reverseBytes(value));
     }
 
     static void putByte(byte[] array, int offset, long value) {

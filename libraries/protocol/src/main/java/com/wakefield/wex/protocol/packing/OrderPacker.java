@@ -1,7 +1,11 @@
 package com.wakefield.wex.protocol.packing;
 
+import static com.wakefield.wex.protocol.packing.ByteArrays.getByteUnchecked;
+import static com.wakefield.wex.protocol.packing.ByteArrays.getIntUnchecked;
+import static com.wakefield.wex.protocol.packing.ByteArrays.getLongUnchecked;
 import static com.wakefield.wex.protocol.packing.PackedIntegers.encodeZigzag;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static org.agrona.BufferUtil.ARRAY_BASE_OFFSET;
 
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
@@ -9,15 +13,28 @@ import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.attribute.AttributeDecoder;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.PackedOrdersInputEncoder;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Builds one frame of {@link PackedOrders} at a time, without allocation. */
 public final class OrderPacker {
-    /** Integers are written as whole words, so the buffer is a word longer than the longest frame. */
-    private final byte[] outputBytes = new byte[LogRecord.MAX_PAYLOAD_LENGTH + Long.BYTES];
+    private static final int MAX_INTEGERS_LENGTH = PackedOrders.INTEGER_COUNT * Long.BYTES;
+
+    /** A power of two, so that a mask replaces the bounds check. */
+    private static final int ZERO_COUNT_RANGE = 2 * Long.SIZE;
+
+    /** What {@link #writeInteger} adds to its state, by the integer's number and its count of leading zero bits. */
+    private static final long[] STATE_INCREMENTS = IntStream.range(0, PackedOrders.INTEGER_COUNT * ZERO_COUNT_RANGE)
+            .mapToLong(index -> computeStateIncrement(index / ZERO_COUNT_RANGE, index % ZERO_COUNT_RANGE))
+            .toArray();
+
+    /** The bounds are checked once per order, as if each integer took a whole word. */
+    private final byte[] outputBytes = new byte[LogRecord.MAX_PAYLOAD_LENGTH + MAX_INTEGERS_LENGTH];
 
     private final UnsafeBuffer output = new UnsafeBuffer(outputBytes);
-    private final byte[] order = new byte[Requests.INPUT_FRAME_LENGTH];
+    private final byte[] orderCopy = new byte[Requests.INPUT_FRAME_LENGTH];
     private final PackedOrdersInputEncoder encoder = new PackedOrdersInputEncoder();
     private final Frame frame = new Frame();
     private final AttributeDecoder attributes = new AttributeDecoder();
@@ -47,18 +64,26 @@ public final class OrderPacker {
         if (input.getType() != OrderInputDecoder.TEMPLATE_ID || input.getLength() < Requests.INPUT_FRAME_LENGTH) {
             return false;
         }
-        input.getBuffer().getBytes(input.getOffset(), order);
-        if (!hasPackedForm()) {
+        DirectBuffer buffer = input.getBuffer();
+        byte[] source = buffer.byteArray();
+        long offset = buffer.addressOffset() - ARRAY_BASE_OFFSET + input.getOffset();
+        if (source == null) {
+            buffer.getBytes(input.getOffset(), orderCopy);
+            source = orderCopy;
+            offset = 0;
+        }
+        Objects.checkFromIndexSize(offset, Requests.INPUT_FRAME_LENGTH, source.length);
+        if (!hasPackedForm(source, offset)) {
             return false;
         }
-        long action = getUnsignedByte(PackedOrders.ACTION);
-        long timeInForce = getUnsignedByte(PackedOrders.TIME_IN_FORCE);
+        long action = getByteUnchecked(source, offset + PackedOrders.ACTION);
+        long timeInForce = getByteUnchecked(source, offset + PackedOrders.TIME_IN_FORCE);
         if (input.getLength() > Requests.INPUT_FRAME_LENGTH
                 || timeInForce > PackedOrders.ENUM_MASK
                 || action == PackedOrders.EXTENDED_ACTION) {
-            return tryAddExtended(input, action, timeInForce);
+            return tryAddExtended(input, source, offset);
         }
-        writeOrder(action, timeInForce, PackedOrders.HEADER_LENGTH);
+        writeOrder(source, offset, action, timeInForce, PackedOrders.HEADER_LENGTH);
         return true;
     }
 
@@ -79,7 +104,9 @@ public final class OrderPacker {
         packedAttributes.clear();
     }
 
-    private boolean tryAddExtended(Frame input, long action, long timeInForce) {
+    private boolean tryAddExtended(Frame input, byte[] source, long offset) {
+        long action = getByteUnchecked(source, offset + PackedOrders.ACTION);
+        long timeInForce = getByteUnchecked(source, offset + PackedOrders.TIME_IN_FORCE);
         attributes.wrap(
                 input.getBuffer(),
                 input.getOffset() + Requests.INPUT_FRAME_LENGTH,
@@ -90,6 +117,8 @@ public final class OrderPacker {
         int maskOffset = length + PackedOrders.HEADER_LENGTH;
         long mask = action | (long) PackedAttributes.computeMask(attributes) << PackedOrders.ATTRIBUTES_SHIFT;
         writeOrder(
+                source,
+                offset,
                 PackedOrders.EXTENDED_ACTION,
                 timeInForce & PackedOrders.ENUM_MASK,
                 PackedOrders.HEADER_LENGTH + Character.BYTES);
@@ -102,52 +131,57 @@ public final class OrderPacker {
         return true;
     }
 
-    private boolean hasPackedForm() {
-        long action = getUnsignedByte(PackedOrders.ACTION);
-        long enumBits = action | getUnsignedByte(PackedOrders.SIDE) | getUnsignedByte(PackedOrders.ORDER_TYPE);
-        long booleanBits = getUnsignedByte(PackedOrders.KNOWN_DUPLICATE) | getUnsignedByte(PackedOrders.EXPIRED);
+    private static boolean hasPackedForm(byte[] source, long offset) {
+        long action = getByteUnchecked(source, offset + PackedOrders.ACTION);
+        long enumBits = action | getByteUnchecked(source, offset + PackedOrders.SIDE) | getByteUnchecked(source, offset + PackedOrders.ORDER_TYPE);
+        long booleanBits = getByteUnchecked(source, offset + PackedOrders.KNOWN_DUPLICATE) | getByteUnchecked(source, offset + PackedOrders.EXPIRED);
         long cancelMask = PackedOrders.getCancelMask(action);
         long omittedBits = (enumBits & ~PackedOrders.ENUM_MASK)
-                | (getUnsignedByte(PackedOrders.FLAGS) & ~PackedOrders.FLAGS_MASK)
+                | (getByteUnchecked(source, offset + PackedOrders.FLAGS) & ~PackedOrders.FLAGS_MASK)
                 | (booleanBits >>> 1)
-                | (getLong(PackedOrders.ORDER_ID) & cancelMask)
-                | (getLong(PackedOrders.HIGHEST_SENT_ORDER_ID) & ~cancelMask)
-                | getInt(PackedOrders.FIRST_LOGIN_NUMBER);
-        // The packed form omits any field that the schema adds after expired.
-        for (int offset = PackedOrders.EXPIRED + 1; offset < Requests.INPUT_FRAME_LENGTH; offset++) {
-            omittedBits |= order[offset];
+                | (getLongUnchecked(source, offset + PackedOrders.ORDER_ID) & cancelMask)
+                | (getLongUnchecked(source, offset + PackedOrders.HIGHEST_SENT_ORDER_ID) & ~cancelMask)
+                | getIntUnchecked(source, offset + PackedOrders.FIRST_LOGIN_NUMBER);
+        // The packed form omits any field that the schema adds after expired. The last word may overlap the others.
+        int lastOffset = Requests.INPUT_FRAME_LENGTH - Long.BYTES;
+        for (int wordOffset = PackedOrders.EXPIRED + 1; wordOffset < Requests.INPUT_FRAME_LENGTH; wordOffset += Long.BYTES) {
+            omittedBits |= getLongUnchecked(source, offset + Math.min(wordOffset, lastOffset));
         }
         return omittedBits == 0;
     }
 
     /** Writes the header, and the integers from {@code integersOffset} bytes after its start. */
-    private void writeOrder(long headerAction, long headerTimeInForce, int integersOffset) {
-        long action = getUnsignedByte(PackedOrders.ACTION);
-        int session = getInt(PackedOrders.SESSION);
-        int loginNumber = getInt(PackedOrders.LOGIN_NUMBER);
-        int queuedUs = ByteArrays.getChar(order, PackedOrders.QUEUED_US);
-        long requestId = getLong(PackedOrders.REQUEST_ID);
-        long latestId = getLong(PackedOrders.ORDER_ID) | getLong(PackedOrders.HIGHEST_SENT_ORDER_ID);
+    private void writeOrder(byte[] source, long offset, long headerAction, long headerTimeInForce, int integersOffset) {
+        long action = getByteUnchecked(source, offset + PackedOrders.ACTION);
+        int session = getIntUnchecked(source, offset + PackedOrders.SESSION);
+        int loginNumber = getIntUnchecked(source, offset + PackedOrders.LOGIN_NUMBER);
+        int queuedUs = (char) getIntUnchecked(source, offset + PackedOrders.QUEUED_US);
+        long requestId = getLongUnchecked(source, offset + PackedOrders.REQUEST_ID);
+        long latestId = getLongUnchecked(source, offset + PackedOrders.ORDER_ID) | getLongUnchecked(source, offset + PackedOrders.HIGHEST_SENT_ORDER_ID);
         long targetBaseId = latestId & PackedOrders.getTargetMask(action);
 
         int headerOffset = length;
-        length += integersOffset;
+        byte[] target = outputBytes;
+        Objects.checkFromIndexSize(headerOffset, integersOffset + MAX_INTEGERS_LENGTH, target.length);
         long header = headerAction << PackedOrders.ACTION_SHIFT
-                | getUnsignedByte(PackedOrders.SIDE) << PackedOrders.SIDE_SHIFT
-                | getUnsignedByte(PackedOrders.ORDER_TYPE) << PackedOrders.ORDER_TYPE_SHIFT
+                | getByteUnchecked(source, offset + PackedOrders.SIDE) << PackedOrders.SIDE_SHIFT
+                | getByteUnchecked(source, offset + PackedOrders.ORDER_TYPE) << PackedOrders.ORDER_TYPE_SHIFT
                 | headerTimeInForce << PackedOrders.TIME_IN_FORCE_SHIFT
-                | getUnsignedByte(PackedOrders.FLAGS) << PackedOrders.FLAGS_SHIFT
-                | getUnsignedByte(PackedOrders.KNOWN_DUPLICATE) << PackedOrders.KNOWN_DUPLICATE_SHIFT
-                | getUnsignedByte(PackedOrders.EXPIRED) << PackedOrders.EXPIRED_SHIFT;
-        header |= writeInteger(0, Integer.toUnsignedLong(session ^ previousSession));
-        header |= writeInteger(1, Integer.toUnsignedLong(loginNumber ^ previousLoginNumber));
-        header |= writeInteger(2, queuedUs ^ previousQueuedUs);
-        header |= writeInteger(3, encodeZigzag(requestId - previousRequestId - 1));
-        header |= writeInteger(4, encodeZigzag(latestId - previousLatestId));
-        header |= writeInteger(5, encodeZigzag(getLong(PackedOrders.FIRST_ORDER_ID) - targetBaseId));
-        header |= writeInteger(6, getLong(PackedOrders.SYMBOL));
-        header |= writeInteger(7, Integer.toUnsignedLong(getInt(PackedOrders.PRICE)));
-        header |= writeInteger(8, Integer.toUnsignedLong(getInt(PackedOrders.QUANTITY)));
+                | getByteUnchecked(source, offset + PackedOrders.FLAGS) << PackedOrders.FLAGS_SHIFT
+                | getByteUnchecked(source, offset + PackedOrders.KNOWN_DUPLICATE) << PackedOrders.KNOWN_DUPLICATE_SHIFT
+                | getByteUnchecked(source, offset + PackedOrders.EXPIRED) << PackedOrders.EXPIRED_SHIFT;
+        long state = (long) (headerOffset + integersOffset) << Integer.SIZE;
+        state = writeInteger(target, state, 0, Integer.toUnsignedLong(session ^ previousSession));
+        state = writeInteger(target, state, 1, Integer.toUnsignedLong(loginNumber ^ previousLoginNumber));
+        state = writeInteger(target, state, 2, queuedUs ^ previousQueuedUs);
+        state = writeInteger(target, state, 3, encodeZigzag(requestId - previousRequestId - 1));
+        state = writeInteger(target, state, 4, encodeZigzag(latestId - previousLatestId));
+        state = writeInteger(target, state, 5, encodeZigzag(getLongUnchecked(source, offset + PackedOrders.FIRST_ORDER_ID) - targetBaseId));
+        state = writeInteger(target, state, 6, getLongUnchecked(source, offset + PackedOrders.SYMBOL));
+        state = writeInteger(target, state, 7, Integer.toUnsignedLong(getIntUnchecked(source, offset + PackedOrders.PRICE)));
+        state = writeInteger(target, state, 8, Integer.toUnsignedLong(getIntUnchecked(source, offset + PackedOrders.QUANTITY)));
+        header |= (int) state;
+        length = (int) (state >>> Integer.SIZE);
         ByteArrays.putInt(outputBytes, headerOffset, header);
         ByteArrays.putByte(outputBytes, headerOffset + Integer.BYTES, header >>> Integer.SIZE);
 
@@ -158,23 +192,17 @@ public final class OrderPacker {
         previousLatestId = latestId;
     }
 
-    /** Appends {@code value}, and returns its length code at the header position of integer number {@code index}. */
-    private long writeInteger(int index, long value) {
-        int code = PackedIntegers.getLengthCode(value);
-        ByteArrays.putLong(outputBytes, length, value);
-        length += PackedIntegers.getByteCount(code);
-        return (long) code << (index * PackedOrders.CODE_BITS);
+    /**
+     * Appends {@code value} as integer number {@code index}, and returns the next {@code state}. Its high half is the end
+     * offset, and its low half has the length codes at their positions in the header.
+     */
+    private static long writeInteger(byte[] target, long state, int index, long value) {
+        ByteArrays.putLongUnchecked(target, state >>> Integer.SIZE, value);
+        return state + STATE_INCREMENTS[index * ZERO_COUNT_RANGE + (Long.numberOfLeadingZeros(value) & (ZERO_COUNT_RANGE - 1))];
     }
 
-    private long getUnsignedByte(int offset) {
-        return Byte.toUnsignedLong(order[offset]);
-    }
-
-    private int getInt(int offset) {
-        return ByteArrays.getInt(order, offset);
-    }
-
-    private long getLong(int offset) {
-        return ByteArrays.getLong(order, offset);
+    private static long computeStateIncrement(int index, int zeroCount) {
+        int code = PackedIntegers.getLengthCode(zeroCount < Long.SIZE ? -1L >>> zeroCount : 0);
+        return (long) PackedIntegers.getByteCount(code) << Integer.SIZE | (long) code << (index * PackedOrders.CODE_BITS);
     }
 }

@@ -231,7 +231,7 @@ public final class OrderUnpacker {
         offset = packedAttributes.getEndOffset();
     }
 
-    private void readIntegers(byte[] source, int start, long codes) {
+    private void readIntegers(byte[] source, long start, long codes) {
         // Byte i is the end of integer i, so no load waits for the lengths of the earlier integers.
         long ends = computeByteCounts(codes) * 0x0101_0101_0101_0101L;
         session ^= (int) readInteger(source, start, codes, 0);
@@ -244,7 +244,7 @@ public final class OrderUnpacker {
         symbol = readInteger(source, start + getByte(ends, 5), codes, 6);
         price = (int) readInteger(source, start + getByte(ends, 6), codes, 7);
         quantity = (int) readInteger(source, start + getByte(ends, 7), codes, 8);
-        offset = start + getByte(ends, 7) + PackedIntegers.getByteCount(getCode(codes, 8));
+        offset = (int) (start + getByte(ends, 7)) + PackedIntegers.getByteCount(getCode(codes, 8));
     }
 
     /** Returns {@link PackedOrders#getByteCount} of the first eight length codes, one in each byte. */
@@ -255,7 +255,7 @@ public final class OrderUnpacker {
         return codes + (((codes + 0x0101_0101_0101_0101L) >>> PackedOrders.CODE_BITS) & 0x0101_0101_0101_0101L);
     }
 
-    private static long readInteger(byte[] source, int integerOffset, long header, int index) {
+    private static long readInteger(byte[] source, long integerOffset, long header, int index) {
         return getLongUnchecked(source, integerOffset) & MASKS[getCode(header, index)];
     }
 
@@ -263,7 +263,7 @@ public final class OrderUnpacker {
         return (int) (header >>> (index * PackedOrders.CODE_BITS)) & PackedOrders.MAX_CODE;
     }
 
-    private static int getByte(long word, int index) {
-        return (int) (word >>> (index * Byte.SIZE)) & 0xff;
+    private static long getByte(long word, int index) {
+        return (word >>> (index * Byte.SIZE)) & 0xff;
     }
 }
