@@ -149,6 +149,9 @@ test=gateway.session.ResumeAfterRestoreTest#shouldPassOnNoReportOfAnotherHistory
 test=gateway.forwarding.SaturatedGatewayTest#shouldThrottleNoCancelAndNoOrderAfterTheOverload \
   define_mutation throttle-cancels OrderThrottle \
   '!isCancel &&' ''
+test=gateway.forwarding.SessionCreditTest#shouldKeepTheLimitWhenFewRequestsAreReadBecauseAQueueHasFormed \
+  define_mutation end-the-credit-in-a-queue SessionCredit \
+  'lastWaitNs <= TARGET_WAIT_NS' 'true'
 test=gateway.routing.SlowMachineTest#shouldNotShareAGatewayForASmallGain \
   define_mutation share-a-gateway-for-a-small-gain SessionBalancer \
   'healthMeter.getLargeGainThresholdNs()' 'healthMeter.getMoveThresholdNs()'

@@ -63,7 +63,7 @@ public final class SessionCredit {
         if (nowNs - intervalStartNs >= INTERVAL_NS) {
             lateIntervalCount = minWaitNs > START_WAIT_NS ? lateIntervalCount + 1 : 0;
             if (rate != UNLIMITED || (lateIntervalCount >= START_INTERVAL_COUNT && minWaitNs >= previousMinWaitNs)) {
-                updateRate((double) requestCount * SECONDS.toNanos(1) / (nowNs - intervalStartNs));
+                updateRate((double) requestCount * SECONDS.toNanos(1) / (nowNs - intervalStartNs), waitNs);
             }
             intervalStartNs = nowNs;
             previousMinWaitNs = minWaitNs;
@@ -73,7 +73,7 @@ public final class SessionCredit {
         requestCount++;
     }
 
-    private void updateRate(double readRate) {
+    private void updateRate(double readRate, long lastWaitNs) {
         if (rate == UNLIMITED) {
             if (readRate < START_DIVISOR * MIN_RATE) {
                 return;
@@ -81,8 +81,12 @@ public final class SessionCredit {
             rate = readRate / START_DIVISOR;
             hasDecreased = false;
         } else if (minWaitNs <= TARGET_WAIT_NS) {
-            double factor = hasDecreased ? INCREASE_FACTOR : START_INCREASE_FACTOR;
-            rate = readRate < rate / 2 ? UNLIMITED : Math.min(MAX_RATE, rate * factor + INCREASE);
+            if (readRate >= rate / 2) {
+                rate = Math.min(MAX_RATE, rate * (hasDecreased ? INCREASE_FACTOR : START_INCREASE_FACTOR) + INCREASE);
+            } else if (lastWaitNs <= TARGET_WAIT_NS) {
+                // With a queue, it would be the gateway that is slow, and not the sender.
+                rate = UNLIMITED;
+            }
         } else if (readRate < rate * MAX_COMPLIANT_FACTOR && minWaitNs >= previousMinWaitNs) {
             rate = Math.max(MIN_RATE, Math.min(rate, readRate) * DECREASE_FACTOR);
             hasDecreased = true;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -24,5 +25,20 @@ class SessionCreditTest {
         credit.onRequest(0, nowNs + MILLISECONDS.toNanos(idleMs));
 
         assertThat(rates).containsExactly(SessionCredit.UNLIMITED);
+    }
+
+    @Test
+    void shouldKeepTheLimitWhenFewRequestsAreReadBecauseAQueueHasFormed() {
+        List<Integer> rates = new ArrayList<>();
+        SessionCredit credit = new SessionCredit(rates::add);
+        long nowNs = 0;
+        for (; rates.isEmpty(); nowNs += 5_000) {
+            credit.onRequest(nowNs, nowNs);
+        }
+
+        credit.onRequest(0, nowNs);
+        credit.onRequest(MILLISECONDS.toNanos(3), nowNs + MILLISECONDS.toNanos(4));
+
+        assertThat(rates).hasSize(2).doesNotContain(SessionCredit.UNLIMITED);
     }
 }
