@@ -275,7 +275,7 @@ test=replication.recovery.RecoveryFromSnapshotTest#shouldNotCountTheSnapshotOfAR
 test=gateway.forwarding.OverloadDelayTest#shouldDrainTheBacklogOfAPrimaryThatSendsReports \
   define_mutation apply-one-slice-at-the-primary ReplicaProtocol \
   'applier.getPosition() < endPosition' 'false'
-test=gateway.forwarding.OverloadDelayTest#shouldKeepUpOnBackupsWhoseIterationsAreSlow \
+test=gateway.forwarding.OverloadDelayTest#shouldApplySeveralSlicesPerIterationOnABackup \
   define_mutation apply-one-slice-at-a-backup ReplicaProtocol \
   'applier.getPosition() < endPosition' 'state.isPrimary() && applier.getPosition() < endPosition'
 test=partition.ReplicaNodeTest#shouldSendABurstBeforeLoggingItsReports \

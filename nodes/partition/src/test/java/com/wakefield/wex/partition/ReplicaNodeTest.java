@@ -95,6 +95,7 @@ class ReplicaNodeTest {
         assertThat(hasDeferred).isTrue();
         assertThat(replica.getStateMachine().hasDeferredOutput()).isFalse();
         waitUntil(() -> replica.getSnapshotPosition() > startPosition);
+        assertThat(replica.getSnapshotPosition()).isLessThan(replica.getAppliedPosition());
         assertThat(replayReports(backup, 20_000)).isEqualTo(liveReports);
     }
 

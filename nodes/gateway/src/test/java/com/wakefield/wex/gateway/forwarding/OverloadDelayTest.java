@@ -57,7 +57,7 @@ class OverloadDelayTest {
         BACKUPS
     }
 
-    /** One iteration of the primary: its saved and unapplied bytes, and how many of them it applied. */
+    /** One iteration of a replica: its saved and unapplied bytes, and how many of them it applied. */
     private record ApplyStep(long backlogLength, long appliedLength) {}
 
     @AutoClose
@@ -126,15 +126,7 @@ class OverloadDelayTest {
             drainBackups();
         }
         SimulatedProcess primary = exchange.getProcess(exchange.getPrimary(0));
-        Replica<?> replica = ((ReplicaNode) exchange.getNode(exchange.getPrimary(0))).getReplica();
-        List<ApplyStep> steps = new ArrayList<>();
-        AtomicLong previousPosition = new AtomicLong(replica.getAppliedPosition());
-        primary.getLoop().addAgent(nowNs -> {
-            primary.chargeCpuTime(3 * STEP_NS);
-            long position = previousPosition.getAndSet(replica.getAppliedPosition());
-            steps.add(new ApplyStep(replica.getSavedPosition() - position, replica.getAppliedPosition() - position));
-            return 0;
-        });
+        List<ApplyStep> steps = recordSlowIterations(exchange.getPrimary(0));
         EventLoop loop = exchange.getSimulation().startProcess("test").getLoop();
         loop.createTimer(primary::pause).schedule(MILLISECONDS.toNanos(20));
         loop.createTimer(primary::resume).schedule(MILLISECONDS.toNanos(32));
@@ -151,28 +143,16 @@ class OverloadDelayTest {
         });
     }
 
-    /** Each iteration of the backups takes 0.3 ms, in which more orders arrive than one slice has. */
+    /** Each iteration of the backup takes 0.3 ms, in which more orders arrive than one slice has. */
     @Test
-    void shouldKeepUpOnBackupsWhoseIterationsAreSlow() {
+    void shouldApplySeveralSlicesPerIterationOnABackup() {
         waitForStableReportSource();
-        List<Replica<?>> backups = new ArrayList<>();
-        for (NodeConfig node : exchange.getBackups(0)) {
-            SimulatedProcess process = exchange.getProcess(node);
-            process.getLoop().addAgent(nowNs -> {
-                process.chargeCpuTime(3 * STEP_NS);
-                return 0;
-            });
-            backups.add(((ReplicaNode) exchange.getNode(node)).getReplica());
-        }
-        AtomicLong maxBacklogLength = new AtomicLong();
-        EventLoop loop = exchange.getSimulation().startProcess("test").getLoop();
-        loop.createTimer(() -> backups.forEach(backup -> maxBacklogLength.accumulateAndGet(
-                        backup.getSavedPosition() - backup.getAppliedPosition(), Math::max)))
-                .scheduleRepeating(MILLISECONDS.toNanos(1));
+        List<ApplyStep> steps = recordSlowIterations(exchange.getBackups(0).get(0));
 
         sendOrders(1.5, 60);
 
-        assertThat(maxBacklogLength.get()).isLessThan(64 * 1024);
+        steps.removeIf(step -> step.backlogLength() < 8 * 1024);
+        assertThat(steps).isNotEmpty().allMatch(step -> step.appliedLength() >= 8 * 1024);
     }
 
     @ParameterizedTest
@@ -205,6 +185,20 @@ class OverloadDelayTest {
 
         assertThat(answers.stream().filter(answer -> !answer.isAccepted()).count())
                 .isZero();
+    }
+
+    private List<ApplyStep> recordSlowIterations(NodeConfig node) {
+        SimulatedProcess process = exchange.getProcess(node);
+        Replica<?> replica = ((ReplicaNode) exchange.getNode(node)).getReplica();
+        List<ApplyStep> steps = new ArrayList<>();
+        AtomicLong previousPosition = new AtomicLong(replica.getAppliedPosition());
+        process.getLoop().addAgent(nowNs -> {
+            process.chargeCpuTime(3 * STEP_NS);
+            long position = previousPosition.getAndSet(replica.getAppliedPosition());
+            steps.add(new ApplyStep(replica.getSavedPosition() - position, replica.getAppliedPosition() - position));
+            return 0;
+        });
+        return steps;
     }
 
     /** A draining backup sends no reports, so the primary does, and may not lag. */
