@@ -133,8 +133,11 @@ public final class OrderPacker {
 
     private static boolean hasPackedForm(byte[] source, long offset) {
         long action = getByteUnchecked(source, offset + PackedOrders.ACTION);
-        long enumBits = action | getByteUnchecked(source, offset + PackedOrders.SIDE) | getByteUnchecked(source, offset + PackedOrders.ORDER_TYPE);
-        long booleanBits = getByteUnchecked(source, offset + PackedOrders.KNOWN_DUPLICATE) | getByteUnchecked(source, offset + PackedOrders.EXPIRED);
+        long enumBits = action
+                | getByteUnchecked(source, offset + PackedOrders.SIDE)
+                | getByteUnchecked(source, offset + PackedOrders.ORDER_TYPE);
+        long booleanBits = getByteUnchecked(source, offset + PackedOrders.KNOWN_DUPLICATE)
+                | getByteUnchecked(source, offset + PackedOrders.EXPIRED);
         long cancelMask = PackedOrders.getCancelMask(action);
         long omittedBits = (enumBits & ~PackedOrders.ENUM_MASK)
                 | (getByteUnchecked(source, offset + PackedOrders.FLAGS) & ~PackedOrders.FLAGS_MASK)
@@ -144,7 +147,9 @@ public final class OrderPacker {
                 | getIntUnchecked(source, offset + PackedOrders.FIRST_LOGIN_NUMBER);
         // The packed form omits any field that the schema adds after expired. The last word may overlap the others.
         int lastOffset = Requests.INPUT_FRAME_LENGTH - Long.BYTES;
-        for (int wordOffset = PackedOrders.EXPIRED + 1; wordOffset < Requests.INPUT_FRAME_LENGTH; wordOffset += Long.BYTES) {
+        for (int wordOffset = PackedOrders.EXPIRED + 1;
+                wordOffset < Requests.INPUT_FRAME_LENGTH;
+                wordOffset += Long.BYTES) {
             omittedBits |= getLongUnchecked(source, offset + Math.min(wordOffset, lastOffset));
         }
         return omittedBits == 0;
@@ -157,7 +162,8 @@ public final class OrderPacker {
         int loginNumber = getIntUnchecked(source, offset + PackedOrders.LOGIN_NUMBER);
         int queuedUs = (char) getIntUnchecked(source, offset + PackedOrders.QUEUED_US);
         long requestId = getLongUnchecked(source, offset + PackedOrders.REQUEST_ID);
-        long latestId = getLongUnchecked(source, offset + PackedOrders.ORDER_ID) | getLongUnchecked(source, offset + PackedOrders.HIGHEST_SENT_ORDER_ID);
+        long latestId = getLongUnchecked(source, offset + PackedOrders.ORDER_ID)
+                | getLongUnchecked(source, offset + PackedOrders.HIGHEST_SENT_ORDER_ID);
         long targetBaseId = latestId & PackedOrders.getTargetMask(action);
 
         int headerOffset = length;
@@ -176,10 +182,16 @@ public final class OrderPacker {
         state = writeInteger(target, state, 2, queuedUs ^ previousQueuedUs);
         state = writeInteger(target, state, 3, encodeZigzag(requestId - previousRequestId - 1));
         state = writeInteger(target, state, 4, encodeZigzag(latestId - previousLatestId));
-        state = writeInteger(target, state, 5, encodeZigzag(getLongUnchecked(source, offset + PackedOrders.FIRST_ORDER_ID) - targetBaseId));
+        state = writeInteger(
+                target,
+                state,
+                5,
+                encodeZigzag(getLongUnchecked(source, offset + PackedOrders.FIRST_ORDER_ID) - targetBaseId));
         state = writeInteger(target, state, 6, getLongUnchecked(source, offset + PackedOrders.SYMBOL));
-        state = writeInteger(target, state, 7, Integer.toUnsignedLong(getIntUnchecked(source, offset + PackedOrders.PRICE)));
-        state = writeInteger(target, state, 8, Integer.toUnsignedLong(getIntUnchecked(source, offset + PackedOrders.QUANTITY)));
+        state = writeInteger(
+                target, state, 7, Integer.toUnsignedLong(getIntUnchecked(source, offset + PackedOrders.PRICE)));
+        state = writeInteger(
+                target, state, 8, Integer.toUnsignedLong(getIntUnchecked(source, offset + PackedOrders.QUANTITY)));
         header |= (int) state;
         length = (int) (state >>> Integer.SIZE);
         ByteArrays.putInt(outputBytes, headerOffset, header);
@@ -193,12 +205,14 @@ public final class OrderPacker {
     }
 
     /**
-     * Appends {@code value} as integer number {@code index}, and returns the next {@code state}. Its high half is the end
-     * offset, and its low half has the length codes at their positions in the header.
+     * Appends {@code value} as integer number {@code index}, and returns the next {@code state}. Its high half is the
+     * end offset, and its low half has the length codes at their positions in the header.
      */
     private static long writeInteger(byte[] target, long state, int index, long value) {
         ByteArrays.putLongUnchecked(target, state >>> Integer.SIZE, value);
-        return state + STATE_INCREMENTS[index * ZERO_COUNT_RANGE + (Long.numberOfLeadingZeros(value) & (ZERO_COUNT_RANGE - 1))];
+        return state
+                + STATE_INCREMENTS[
+                        index * ZERO_COUNT_RANGE + (Long.numberOfLeadingZeros(value) & (ZERO_COUNT_RANGE - 1))];
     }
 
     private static long computeStateIncrement(int index, int zeroCount) {
