@@ -43,7 +43,20 @@ A temporary probe stopped all replicas from applying for 8 ms in every 100, and 
 
 All rows of the table have the last two changes.
 
+**Packing** took 62 to 72 ns per order in a loop of its own, and takes 30 to 37. The disassembly had 450 instructions: a sign extension for each `int` offset, and ten per integer to compute its length. Reading the order in place with one
+bounds check gave a fifth; `long` offsets and a table of lengths gave the rest.
+
 ## What did not gain
+
+**Prefetching unsaved entries** during their sync changes no state, and lets the matcher skip its own prefetching. In a replay that defers the log, in ns per order:
+
+| Burst | Applying | Applying after a prefetch | That prefetch |
+|---|---|---|---|
+| 12 KiB, or 700 orders | 255, 308, 262 | 183, 221, 187 | 136, 170, 142 |
+| 32 KiB | 267, 308, 261 | 203, 248, 210 | 135, 170, 140 |
+| 128 KiB | 253, 304, 254 | 283, 386, 309 | 131, 165, 136 |
+
+The second-level cache holds only about 2,000 orders' lines, so a real backlog gains nothing. A usual sync's replies would be 28 µs earlier on average, about 1% of the latency, for a quarter more CPU time. It was not kept.
 
 Ratios to the replay's time, in three rounds:
 
