@@ -100,7 +100,6 @@ class OverloadDelayTest {
 
     /** Until the first answer shows the queue, up to 8,000 inputs leave, which this matcher needs 7 ms for. */
     @Test
-    @ExpectedFailure(bug = 415, message = "the added delay")
     void shouldAcknowledgeAtMostTheQueueLimitLaterAtTheStartOfASteepOverload() {
         checkAddedDelay(Bottleneck.MATCHER, 10, Answer::answerDelayNs);
     }
