@@ -217,6 +217,7 @@ public final class OrderPacker {
 
     private static long computeStateIncrement(int index, int zeroCount) {
         int code = PackedIntegers.getLengthCode(zeroCount < Long.SIZE ? -1L >>> zeroCount : 0);
-        return (long) PackedIntegers.getByteCount(code) << Integer.SIZE | (long) code << (index * PackedOrders.CODE_BITS);
+        return (long) PackedIntegers.getByteCount(code) << Integer.SIZE
+                | (long) code << (index * PackedOrders.CODE_BITS);
     }
 }
