@@ -63,3 +63,11 @@ Unlike the probe's, these six writers need a second CPU. With three, at half the
 The zeros still lagged in some slices, since their share of time includes the wait for a shared CPU. They now get a quarter, and yield only when 256 KiB take about 4 ms.
 
 **Costs.** The surge writes about 95 MB/s more, and publishers, relays and compilers share 8 CPUs instead of 10. Separate machines were not measured.
+
+## Segment boundaries
+
+All three replicas cross a boundary with the same entry, every 3.8 s. At half the surge that write and sync took 3.6 to 4.1 ms, and the first time 7.8 and 11.1, with the three writers on one CPU.
+A trace of system calls showed 0.7 ms of cold code in each, half of it `Files.getFileStore` reading the mount table. The first time, each also linked lambdas for about 2 ms, since the warm-up had reached no boundary.
+
+An empty direct write now tests the block size, and the constructor links the tasks. Four boundaries of one run took 2.1 to 2.6 ms, the first included. Opening the next file in the background would save an estimated 0.6 ms more,
+but a handle that is opened early can outlive its name, so it was not built.

@@ -1,5 +1,7 @@
 package com.wakefield.wex.replication.log;
 
+import static java.util.Objects.requireNonNull;
+
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.replication.segment.RecordBuffer;
 import com.wakefield.wex.replication.segment.SegmentDirectory;
@@ -8,6 +10,7 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Worker;
 import com.wakefield.wex.transport.disk.DiskFile.WriteMode;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The journal's thread. It writes the entries in the journal's ring buffer, syncs them, and repeats that without
@@ -32,6 +35,11 @@ final class JournalWriter implements AutoCloseable {
     private final int ringLength;
     private final boolean syncBeforeAck;
     private final Runnable stepRunner;
+
+    // Linking these at the first segment boundary would delay all replicas for milliseconds.
+    private final Runnable earlierSyncTask = this::syncEarlierSegments;
+    private final Runnable syncEndTask = this::onConcurrentSyncEnded;
+
     private final AtomicInteger pendingSyncCount = new AtomicInteger();
     private volatile long endPosition;
     private volatile long writtenPosition;
@@ -39,6 +47,7 @@ final class JournalWriter implements AutoCloseable {
     private volatile boolean running;
 
     private long syncingPosition;
+    private @Nullable SegmentFiles earlierFiles;
     private Step nextStep = Step.WRITE;
 
     /** Without {@code syncBeforeAck}, the event loop writes the entries, and each {@link #start} makes one sync. */
@@ -139,7 +148,7 @@ final class JournalWriter implements AutoCloseable {
         long startPosition = syncedPosition;
         long lastSegmentPosition = directory.getSegmentPosition(syncingPosition - 1);
         if (startPosition < lastSegmentPosition) {
-            syncConcurrently(startPosition, lastSegmentPosition);
+            syncConcurrently(lastSegmentPosition);
             return false;
         }
         files.syncAppended(startPosition, syncingPosition);
@@ -147,17 +156,19 @@ final class JournalWriter implements AutoCloseable {
     }
 
     /** All replicas cross a segment boundary with the same entry, so two syncs in sequence would delay its commit. */
-    private void syncConcurrently(long startPosition, long lastSegmentPosition) {
-        SegmentFiles earlierFiles = files.createSibling();
+    private void syncConcurrently(long lastSegmentPosition) {
+        earlierFiles = files.createSibling();
         pendingSyncCount.set(2);
-        rolloverWorker.execute(() -> {
-            try (earlierFiles) {
-                earlierFiles.syncAppended(startPosition, lastSegmentPosition);
-            }
-            rolloverWorker.execute(this::onConcurrentSyncEnded);
-        });
+        rolloverWorker.execute(earlierSyncTask);
         files.syncAppended(lastSegmentPosition, syncingPosition);
-        worker.execute(this::onConcurrentSyncEnded);
+        worker.execute(syncEndTask);
+    }
+
+    private void syncEarlierSegments() {
+        try (SegmentFiles sibling = requireNonNull(earlierFiles)) {
+            sibling.syncAppended(syncedPosition, directory.getSegmentPosition(syncingPosition - 1));
+        }
+        rolloverWorker.execute(syncEndTask);
     }
 
     private void onConcurrentSyncEnded() {

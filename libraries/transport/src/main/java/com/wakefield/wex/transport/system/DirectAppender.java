@@ -5,7 +5,6 @@ import com.wakefield.wex.transport.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
@@ -38,13 +37,14 @@ final class DirectAppender implements AutoCloseable {
 
     /** Returns nothing if the file system has no direct I/O, or needs larger blocks than a page for it. */
     static Optional<DirectAppender> tryOpen(Path path, FileChannel bufferedChannel, boolean padsLastPage) {
+        FileChannel directChannel = null;
         try {
-            if (PAGE_LENGTH % Files.getFileStore(path).getBlockSize() != 0) {
-                return Optional.empty();
-            }
-            FileChannel directChannel = FileChannel.open(path, StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT);
+            directChannel = FileChannel.open(path, StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT);
+            // An empty write throws unless a page is aligned. Files.getFileStore would read the whole mount table.
+            directChannel.write(STAGING_BUFFER.get().limit(0), PAGE_LENGTH);
             return Optional.of(new DirectAppender(directChannel, bufferedChannel, padsLastPage));
         } catch (IOException | UnsupportedOperationException e) {
+            CloseHelper.quietClose(directChannel);
             return Optional.empty();
         }
     }
