@@ -80,6 +80,19 @@ class ArrivalEstimatorTest {
         assertThat(readAndGetWaitMs(630, false)).isZero();
     }
 
+    /** Only the read that empties the socket makes the kernel acknowledge. */
+    @Test
+    void shouldKeepTheAgeOfWhatFollowsAFullCongestionWindowThatWasReadInSlices() {
+        pauseForMs(20);
+        for (int count = 0; count < 4; count++) {
+            readAndGetWaitMs(300, true);
+        }
+
+        assertThat(readAndGetWaitMs(100, false)).isEqualTo(24);
+        assertThat(readAndGetWaitMs(630, false)).isEqualTo(25);
+        assertThat(readAndGetWaitMs(630, false)).isZero();
+    }
+
     @Test
     void shouldForgetAFullCongestionWindowThatNothingFollows() {
         pauseForMs(20);
@@ -134,6 +147,17 @@ class ArrivalEstimatorTest {
         }
 
         assertThat(getQueueWaitMs()).isEqualTo(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20})
+    void shouldStartTheDeadlineInASocketThatIsNeverEmptyByItsUnreadLength(int pauseMs) {
+        pauseForMs(pauseMs);
+        for (int count = 0; count < 50; count++) {
+            readLeavingUnread(2 * 4_096);
+        }
+
+        assertThat(estimator.getArrivalNs()).isEqualTo(estimator.getQueueStartNs());
     }
 
     /** More input then waits at the sender, for this node. */

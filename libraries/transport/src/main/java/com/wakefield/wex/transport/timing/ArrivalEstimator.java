@@ -13,8 +13,8 @@ import org.agrona.collections.LongArrayQueue;
  *
  * <p>A long wait or a burst can fill the receive buffer. More old input then waits at the sender, and follows with gaps
  * in which the socket is empty. TCP sends such input in full segments, so a shorter read shows that it has ended. A few
- * small writes are enough to fill the sender's congestion window, because the kernel delays its acknowledgements while
- * the socket is not read.
+ * small writes are enough to fill the sender's congestion window, because the kernel delays its acknowledgements until
+ * the socket is emptied.
  *
  * <p>That wait at the sender counts toward a deadline. It is no queue of this node, which has had no input meanwhile.
  */
@@ -35,7 +35,7 @@ public final class ArrivalEstimator {
     /** Four requests, in the fewest segments that a congestion window holds. */
     private static final int MIN_CONGESTION_WINDOW_LENGTH = 250;
 
-    /** The read or the first answer acknowledges a full congestion window, and the sender's next input follows. */
+    /** An answer or the last read of a backlog acknowledges a full congestion window, and more input follows. */
     private static final long ACKNOWLEDGEMENT_DELAY_NS = MILLISECONDS.toNanos(2);
 
     private static final long NO_OVERFLOW = Long.MIN_VALUE;
@@ -62,7 +62,6 @@ public final class ArrivalEstimator {
 
     private long backlogLength;
     private boolean hasLongWait;
-    private boolean hasFilledCongestionWindow;
 
     /** What has been read since the socket was last empty. */
     private long runLength;
@@ -82,7 +81,7 @@ public final class ArrivalEstimator {
         applyEmptyPolls();
         while (!unreadEnds.isEmpty() && unreadEnds.peekLong() <= readOffset) {
             unreadEnds.removeLong();
-            queueEmptyNs = Math.max(queueEmptyNs, unreadEnds.removeLong());
+            advanceBounds(unreadEnds.removeLong());
         }
         readOffset += length;
         arrivalNs = emptySinceNs;
@@ -90,13 +89,13 @@ public final class ArrivalEstimator {
         backlogLength += length;
         long nowNs = loop.getNowNs();
         readNs = nowNs;
-        boolean isLate = nowNs - arrivalNs > OrderLimits.MAX_QUEUED_NS;
-        boolean awaitsRefill = isLate && !hasFilledCongestionWindow && backlogLength >= MIN_CONGESTION_WINDOW_LENGTH;
+        boolean awaitsRefill = nowNs - queueStartNs > OrderLimits.MAX_QUEUED_NS
+                && backlogLength >= MIN_CONGESTION_WINDOW_LENGTH
+                && backlogLength < MIN_OVERFLOW_LENGTH;
         if (awaitsRefill) {
-            hasFilledCongestionWindow = true;
             overflowEndNs = Math.max(overflowEndNs, nowNs + ACKNOWLEDGEMENT_DELAY_NS);
         }
-        if (isLate && !hasLongWait && backlogLength >= MIN_OVERFLOW_LENGTH) {
+        if (nowNs - arrivalNs > OrderLimits.MAX_QUEUED_NS && !hasLongWait && backlogLength >= MIN_OVERFLOW_LENGTH) {
             hasLongWait = true;
             overflowEndNs = nowNs + Math.min(nowNs - arrivalNs, MAX_OVERFLOW_DURATION_NS);
         }
@@ -164,16 +163,19 @@ public final class ArrivalEstimator {
     }
 
     private void onEmpty(long timeNs) {
-        if (timeNs < refillEndNs) {
-            return;
+        if (timeNs >= refillEndNs) {
+            mayHaveOverflowed = false;
+            advanceBounds(timeNs);
         }
+    }
+
+    /** The input that is read next was not in the socket at {@code timeNs}. */
+    private void advanceBounds(long timeNs) {
         queueEmptyNs = Math.max(queueEmptyNs, timeNs);
-        mayHaveOverflowed = false;
         if (timeNs >= overflowEndNs) {
             emptySinceNs = queueEmptyNs;
             backlogLength = 0;
             hasLongWait = false;
-            hasFilledCongestionWindow = false;
         }
     }
 }
