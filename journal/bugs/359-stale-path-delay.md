@@ -18,3 +18,7 @@ The logs of the observed cases have no path delays, so it is not shown that this
 **Test.** `OrderAgeTest`, whose `shouldRefuseAnOrderWhoseGatewayPausedBeforeItsWriteJustAfterItsLinkBecameFast` was an expected failure.
 
 **Cost.** A link's round trip uses up the transit allowance.
+
+**Later check.** The observed cases cannot be traced, so the question became whether any cause of them remains. An order now carries its deadline from the sender's clock, and no hop adds to it.
+On real processes, the gateway and the primary were stopped 162 times for 15 to 42 ms at 50,000 requests/s. `wex check` timed all 1.5 million requests from their send times, and found none late.
+Comparing `queuedUs` with the true delay in an overload did find a second cause of small values, [bug 1011](1011-wait-before-a-links-write-not-counted.md), which is fixed.

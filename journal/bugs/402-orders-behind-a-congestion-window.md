@@ -15,3 +15,6 @@ up to 2,457 bytes were unsent when the gateway resumed. With writes of one size 
 **Test.** `ArrivalEstimatorTest.shouldKeepTheAgeOfWhatFollowsAFullCongestionWindowOnce`.
 
 **Cost.** One further read of such a client can get `BUSY` after a pause that exceeds the deadline.
+
+**Later check.** That fix was incomplete for a backlog that is read in slices; see [bug 494](494-fix-pause-after-read.md). With both fixes, the third release's generator, which states no deadlines, sent 1.5 million requests
+while the gateway and the primary were stopped 161 times for 15 to 42 ms. None was late; the checker could not time 24,298. In surges without faults, sockets' bounds were [compared with true write times](1011-wait-before-a-links-write-not-counted.md#the-simulators-own-part) too.
