@@ -244,7 +244,7 @@ public final class EventLoop implements AutoCloseable {
         long lastWorkNs = refreshTime();
         boolean idle = false;
         while (!stopCondition.getAsBoolean()) {
-            boolean waits = idle && (nowNs - lastWorkNs >= spinNs || isBatching());
+            boolean waits = idle && nowNs - lastWorkNs >= spinNs;
             idle = runOnce(waits ? getMaxSleepNs() : 0) == 0;
             if (!idle) {
                 lastWorkNs = nowNs;
@@ -252,7 +252,7 @@ public final class EventLoop implements AutoCloseable {
         }
     }
 
-    /** Returns whether this loop writes so often that it should sleep briefly when it has no work, and not spin. */
+    /** Returns whether this loop writes so often that it should sleep briefly instead of blocking in a poll. */
     public boolean isBatching() {
         return flushScheduler.hasHighLoad();
     }
