@@ -51,6 +51,7 @@ public final class SessionRoute {
     private final boolean namesSentOrders;
     private final int memberSessionCount;
     private final PendingInputQueue pendingInputs = new PendingInputQueue();
+    private final CancelPacer cancelPacer = new CancelPacer();
     private final AttributeDecoder attributes = new AttributeDecoder();
     private final InputPredicate overduePredicate = this::isHeldTooLong;
     private final InputConsumer forwardingHandler = this::forwardPendingInput;
@@ -138,7 +139,7 @@ public final class SessionRoute {
                 && isUnusedId(input.request(), Booleans.decode(input.knownDuplicate()))) {
             boolean isUpstream = 2 * MICROSECONDS.toNanos(input.queuedUs()) > OrderLimits.MAX_QUEUED_NS;
             refuseAsBusy(input, isUpstream ? RefusalCause.UPSTREAM : RefusalCause.SOCKET);
-        } else if (confirmed && !waiting && forwarder.hasCredit(session, 0)) {
+        } else if (!waiting && mayForward(0)) {
             forward(input, arrivalNs);
         } else {
             pendingInputs.add(input, arrivalNs);
@@ -179,10 +180,7 @@ public final class SessionRoute {
 
         expireOrders();
         int count = 0;
-        while (confirmed
-                && count < maxCount
-                && pendingInputs.size() > 0
-                && forwarder.hasCredit(session, pendingInputs.size())) {
+        while (count < maxCount && pendingInputs.size() > 0 && mayForward(pendingInputs.size())) {
             pendingInputs.removeOldest(forwardingHandler);
             count++;
         }
@@ -227,7 +225,16 @@ public final class SessionRoute {
         return confirmed && request.orderId() > highestSequencedOrderId && !knownDuplicate;
     }
 
+    private boolean mayForward(int pendingCount) {
+        return confirmed && cancelPacer.admitsInput(loop.getNowNs()) && forwarder.hasCredit(session, pendingCount);
+    }
+
     private void forward(OrderInputDecoder input, long arrivalNs) {
+        if (Requests.isCancel(input.request().action())) {
+            cancelPacer.onCancel(loop.getNowNs());
+        } else {
+            cancelPacer.onOrder();
+        }
         int offset = input.offset() - Frame.HEADER_LENGTH;
         if (input.request().action() != Action.MASS_CANCEL) {
             lastLinkSequence = forwarder.forward(session, input.buffer(), offset, 1, arrivalNs);
@@ -268,6 +275,7 @@ public final class SessionRoute {
     }
 
     private void refuseAsBusy(OrderInputDecoder input, RefusalCause cause) {
+        cancelPacer.onOrder();
         limits.recordRefusal(cause, input.deadlineNs());
         refuseOrder(input, ReportType.BUSY, Reason.NONE);
     }

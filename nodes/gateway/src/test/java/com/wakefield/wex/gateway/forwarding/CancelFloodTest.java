@@ -11,7 +11,6 @@ import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.replication.segment.LogSizes;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.Frames;
 import com.wakefield.wex.testsupport.RawConnection;
 import com.wakefield.wex.testsupport.SimulatedProcess;
@@ -78,7 +77,6 @@ class CancelFloodTest {
 
     /** The flooder's reports are dropped while it does not read, and their replay shares the partition's link. */
     @Test
-    @ExpectedFailure(bug = 21, message = "the other member's refusals")
     void shouldRefuseNoOtherMembersOrdersWhileAFlooderReadsIrregularly() {
         try (TestExchange strict = new TestExchange(
                 2,
