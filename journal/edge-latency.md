@@ -26,7 +26,7 @@ make more writes and longer iterations. Five of the seven waits are half an iter
 
 ## Time slices for writes
 
-The slices are [now](edge-tail.md) twice as long, and the order gives age more weight.
+A slice is [now](edge-tail.md) at least half of the other work, and the order gives age more weight.
 
 `FlushScheduler` writes sessions for 25 µs, and then polls again. The session with the longest total wait of its bytes comes first, so the twenty that send half of the messages rarely wait, and a saturated loop batches the quiet ones.
 

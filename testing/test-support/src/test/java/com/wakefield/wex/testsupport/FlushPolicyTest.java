@@ -119,7 +119,7 @@ class FlushPolicyTest {
     }
 
     @Test
-    void shouldWriteAQuietConnectionAndALargeBatchAtOnceAndALinkWithin240MicrosecondsUnderLoad() {
+    void shouldWriteAQuietConnectionAndALargeBatchAtOnceAndALinkWithin160MicrosecondsUnderLoad() {
         connect("server", NEAR_LATENCY_NS, 40);
         RecordingHandler quiet = links.get(0).client;
         RecordingHandler prioritized = links.get(1).client;
@@ -131,7 +131,7 @@ class FlushPolicyTest {
         assertThat(isHeldBack(quiet, "x".repeat(32 * 1024))).isFalse();
         assertThat(isHeldBack(prioritized, "first")).isFalse();
         assertThat(isHeldBack(prioritized, "x".repeat(8 * 1024))).isTrue();
-        simulation.runFor(Duration.ofNanos(200_000));
+        simulation.runFor(Duration.ofNanos(120_000));
         assertThat(prioritized.connection.getPendingBytes()).isZero();
     }
 

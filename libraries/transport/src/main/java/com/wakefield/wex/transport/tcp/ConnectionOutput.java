@@ -17,8 +17,8 @@ public final class ConnectionOutput {
     static final Comparator<ConnectionOutput> WRITE_ORDER =
             (left, right) -> Double.compare(right.priority, left.priority);
 
-    /** Output that misses its turn waits about this much longer. */
-    private static final long DEFERRAL_NS = MICROSECONDS.toNanos(100);
+    /** Output that misses its turn in a burst of reports waits about this much longer. */
+    private static final long DEFERRAL_NS = MICROSECONDS.toNanos(300);
 
     /** Includes the waits for two busy event loops. */
     private static final long MAX_LAN_ROUND_TRIP_NS = MICROSECONDS.toNanos(400);

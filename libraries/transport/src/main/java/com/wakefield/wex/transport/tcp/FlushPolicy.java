@@ -27,7 +27,7 @@ final class FlushPolicy {
     private static final long FULL_LOAD_LINK_INTERVAL_NS = MICROSECONDS.toNanos(1_300);
 
     /** A longer interval would save little, and every order waits for it. */
-    private static final long MAX_LINK_INTERVAL_NS = MICROSECONDS.toNanos(220);
+    private static final long MAX_LINK_INTERVAL_NS = MICROSECONDS.toNanos(140);
 
     /** From this load on, the intervals are several times as long as the shortest sleep. */
     private static final double HIGH_LOAD = 0.18;

@@ -16,7 +16,7 @@ import java.util.function.Consumer;
  */
 public final class FlushScheduler {
     /** A few writes, and many times the cost of the poll that follows. */
-    private static final long MIN_SLICE_NS = MICROSECONDS.toNanos(50);
+    private static final long MIN_SLICE_NS = MICROSECONDS.toNanos(25);
 
     /** So few pending outputs are written as they become due, however slow the writes are. */
     private static final int MAX_UNRANKED_COUNT = 8;
