@@ -68,7 +68,7 @@ Seven publishers followed one partition at 750,000/s at the same time, each with
 | `malloc` without huge pages | 642, 658, 672 | Huge pages stay: they save 8% |
 
 Two replicas had no garbage collection in a run of 55 s, so the collector does not matter. The only safepoints were one or two `ICBufferFull` per process, mostly of 0.2 to 0.5 ms and once of 1.4.
-Before the [new warm-up](warm-up.md) and the VM thread's short slice, two had taken 28 and 31 ms. JDK 17 has no option for that buffer's size.
+Before the [new warm-up](warm-up.md) and the VM thread's short slice, two had taken 28 and 31 ms. That buffer is [now larger](warm-up.md#the-compilers-work-in-the-peak).
 
 ## Publishers, relays and monitoring
 

@@ -32,3 +32,49 @@ found many policies with a p99 of 3.3 ms at the same p50. Those for clients that
 | Intervals twice as long, slices of 90 µs | 1,521 / 4,060; 2,914 | |
 
 The interval for links gains no latency by itself: an order waits 60 µs longer for its link, and the primary, which reads a fifth as often, returns most of that. It applies only beside 18,000 or more writes a second to sessions.
+
+## The whole surge
+
+On 32 cores with files on disk, the old policy alternated with the fourth variant within each run (30 s, unchecked; about 25 periods each).
+
+| Gateways | Cores stolen | Old: p50 / p99; the edge's p50 / p99 | New | The edge's, if gateways never sleep |
+|---|---|---|---|---|
+| 7 | 0.0 | 2,297 / 6,704; 629 / 5,183 | 2,767 / 4,944; 773 / 2,704 | 723 / 2,653 |
+| 8 | 0.3 | 2,895 / 6,900; 610 / 4,583 | 2,922 / 4,996; 757 / 2,524 | 724 / 2,661 |
+| 9 | 0.3 | 3,424 / 8,011; 604 / 4,414 | 3,634 / 8,445; 796 / 3,139 | 742 / 3,662 |
+| 6 | 1.0 | 4,226 / 14,615; 1,318 / 10,751 | 4,562 / 11,551; 1,814 / 6,811 | 1,610 / 6,854 |
+| 8, files in memory | 2.1 | 4,429 / 18,346; 1,063 / 9,272 | 4,264 / infinite; 1,461 / 7,278 | 1,132 / 5,643 |
+| 8 | 2.6 | 9,677 / infinite; 1,184 / 9,674 | 6,397 / 25,039; 1,430 / 7,604 | 1,453 / 8,958 |
+
+So it halved the edge's p99 on a quiet host, and cost 0.15 ms of the median. A run with 3 gateways, 250 sessions and 700,000/s looked for that cost:
+
+| Slice; links' interval; order | p50 / p99 |
+|---|---|
+| The old policy | 754 / 3,333 |
+| 50 µs; 220 µs; cube of the age plus 100 µs | 969 / 2,925 |
+| 20; 220; the same | 933 / 3,078 |
+| 20; 140; the same | 806 / 2,857 |
+| 20; 220; the square | 987 / 3,121 |
+| 20; 220; cube of the age plus 300 µs | 852 / 2,602 |
+
+The policy now has the original slice of 25 µs, 140 µs for links, and the last order.
+
+## Sleeping between batches
+
+An idle loop under load slept for 50 µs. On these virtual CPUs, about 20 such sleeps a second ended over 0.4 ms late, 1.5% of the time. In the second run above, the fourth variant had a p99 of 2,897 instead of 4,270 if neither gateways nor
+the generator slept. On 32 cores the gain was only the 40 µs in the table, for 0.3 cores. A loop with its own CPU now polls. Other loops sleep as before, and so does the generator, which is unchanged.
+
+## The cost of a message
+
+These are shares of the saturated gateway's time in a profile, and of all gateways' packets. No function of the kernel has over 3.3%.
+
+| Item | Measured | Decision |
+|---|---|---|
+| Writes; reads; `epoll_wait` | 34; 24; 4% | Only fewer calls help, and their number falls with the logarithm of the interval |
+| The JDK's locks, selector and layers | About 3% | Native calls would not pay |
+| Acknowledgements as packets of their own | 19% of the TCP packets, and 9% of a gateway's time | Linux sends one when a read follows a second small segment, whatever `TCP_QUICKACK` says. Writing pending output before such a read gained nothing in the model, and was not built |
+| The lookup of a symbol's partition | 4% | The largest item in Java. A smaller table would need inexact keys |
+| Page faults; collections | None in 2 s of the peak; none in the peak | |
+
+**What stands in the way.** A write and its read cost about 15 µs on these machines, and a third of the messages come from sessions with under 3,000 a second. Eight gateways can write those about once a millisecond, in each direction.
+The gateway with the largest session also handles 345,000 messages/s at about 1 µs each, so the reports of one sync take it over a millisecond to write.

@@ -68,3 +68,14 @@ In one CI run a gateway had delivered 20,730 reports of the planned 500,000, and
 
 That is `WarmUpCoverageTest`. `WarmUpIT` keeps what does not depend on speed: the surge and the first scrape load no class of the order path, which was the cause of the discarded methods.
 Neither test shows that a given host finishes its warm-up in time.
+
+## The compilers' work in the peak
+
+The compilers still took 0.4 cores in a surge's peak, 0.02 per process. The guess was discarded code, but the logs of two half surges had one discarded method in all nodes together.
+The rest was the promotion of methods that run once per iteration, entry or sync: 33 to 40 in a gateway and 83 to 111 in a replica, which already ran as compiled code. Most reach their threshold in the first seconds at the normal rate.
+Two things did stop a loop:
+
+| Cause | Measured | Change |
+|---|---|---|
+| The first scrape linked a gateway's ranking of members and symbols | One task of about 10 ms in every gateway at once | The warm-up scrapes its nodes four times a second |
+| The `ICBufferFull` safepoint | Once in 6 of 11 nodes, for 0.2 to 3.1 ms | `InlineCacheBufferSize=512k`, which later updates of JDK 17 have |

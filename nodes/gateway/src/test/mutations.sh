@@ -41,6 +41,9 @@ test=gateway.forwarding.QueueLimitTest#shouldRefuseAnOrderButNoCancelFromTheSock
 test=gateway.forwarding.WriteTimeTest#shouldNotCountTheWaitBeforeTheWriteAsAQueue \
   define_mutation ignore-a-members-write-time MemberConnection \
   'Math.max(connection.getQueueStartNs(), statedArrivalNs)' 'connection.getQueueStartNs()'
+test=gateway.forwarding.CancelFloodTest#shouldRefuseNoOtherMembersOrdersWhileAFlooderReadsIrregularly \
+  define_mutation forward-a-cancel-flood-without-pacing CancelPacer \
+  'return nowNs >= nextSendNs;' 'return true;'
 test=gateway.forwarding.CancelFloodTest#shouldNotAgeOtherMembersOrdersWhileReadingAFlood \
   define_mutation read-a-flood-without-a-quota MemberConnection \
   'connection.enableReadQuota();' ''
