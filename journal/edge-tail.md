@@ -78,3 +78,14 @@ These are shares of the saturated gateway's time in a profile, and of all gatewa
 
 **What stands in the way.** A write and its read cost about 15 µs on these machines, and a third of the messages come from sessions with under 3,000 a second. Eight gateways can write those about once a millisecond, in each direction.
 The gateway with the largest session also handles 345,000 messages/s at about 1 µs each, so the reports of one sync take it over a millisecond to write.
+
+## Many sessions
+
+Each is one unchecked run of 15 s on 16 cores, with one partition and no subscribers.
+
+| Load | Before: p50, busy | Now |
+|---|---|---|
+| 1,200 sessions, 4 gateways, 750,000/s | 3.0 ms and 9.8%, [earlier](edge-latency.md#harsher-traffic) | 2.8 ms, 0.05%. The partition did not fall behind |
+| 10,000 sessions, 2 gateways, 150,000/s | 36 ms, 7.2% | 9.1 and 9.8 ms; 2.2 and 3.0% |
+
+The second is still past the capacity of two gateways and two sending threads, which make 90,000 socket calls a second each. One run also had a young collection of 71 to 79 ms in each gateway at the end of its peak, and one of 50 ms in a replica.

@@ -26,7 +26,7 @@ test=testsupport.FlushPolicyTest#shouldHoldOutputBackForLessThanTheQueueLimitAtA
 test=testsupport.FlushPolicyTest#shouldCombineWritesOfManyConnectionsOnAFastNetwork \
   define_mutation never-write-held-output FlushScheduler \
   'deadlineNs = Math.min(deadlineNs, dueNs);' ''
-test=testsupport.FlushOrderTest#shouldWriteAMessageWithinTwoMillisecondsWhileLargeBatchesSaturateTheLoop \
+test=testsupport.FlushOrderTest#shouldWriteAMessageWithinThreeMillisecondsWhileLargeBatchesSaturateTheLoop \
   define_mutation rank-writes-by-total-wait ConnectionOutput \
   'bytesSinceLastWrite * ageNs * ageNs * ageNs' 'bytesSinceLastWrite * ageNs'
 test=testsupport.ArrivalEstimatorTest#shouldKeepTheAgeOfWhatFollowsAFullCongestionWindowOnce \

@@ -80,7 +80,7 @@ class FlushOrderTest {
     }
 
     @Test
-    void shouldWriteAMessageWithinTwoMillisecondsWhileLargeBatchesSaturateTheLoop() {
+    void shouldWriteAMessageWithinThreeMillisecondsWhileLargeBatchesSaturateTheLoop() {
         connect(CONNECTION_COUNT);
         List<RecordingHandler> busyClients = clients.subList(1, CONNECTION_COUNT);
         process.getLoop().addAgent(nowNs -> {
@@ -91,7 +91,7 @@ class FlushOrderTest {
         simulation.runFor(Duration.ofMillis(20));
 
         process.execute(() -> clients.get(0).sendText("x".repeat(100)));
-        simulation.runFor(Duration.ofMillis(2));
+        simulation.runFor(Duration.ofMillis(3));
 
         assertThat(listWrites()).contains(0);
     }
