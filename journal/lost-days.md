@@ -19,5 +19,8 @@ so during the ten days every date counts, and after them only those up to the te
 **Which number.** A fork's recovery number grows with the age of the restored day, by one in 10 s, which is faster than recoveries can occur. Every lost day is younger than the restored one. So the fork's number is above all that a lost day
 has used, and above that of an earlier restore of the same backup. Each later date starts from the next number.
 
+**An older backup, then a newer one.** The newer day is younger, so its number is lower ([bug 1061](bugs/1061-newer-backup-lowers-numbers.md)). A restore in place counts on from the directory's record.
+A number from the clock and the date alone would also cover a new directory. But 16 bits hold only three days before the date, and a date that is begun earlier would need the age again; the two origins cannot be ordered, so it was not built.
+
 **The limit.** The number has 16 bits, because a sequence is that number times 10^11, and JSON readers round above 2^53. A fork adds up to 30,001, so a day starts from at most 35,001. That is reached once the restored days were four days old
 in total, within one period of ten days. Report sequences can then repeat those of a lost day. Order and match IDs and ITCH names cannot, since they come from the clock and from a random ID.

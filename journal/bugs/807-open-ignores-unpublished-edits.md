@@ -1,13 +1,15 @@
 # Bug 807: unpublished edits do not stop `open`
 
-Status: open.
+Status: fixed.
 
 **Found by.** Independent model-run testing.
 
-**Symptom.** With a changed password in `credentials.csv` that was not published, `open` succeeds without a warning, and the old password still logs in.
+**Symptom.** With a changed password in `credentials.csv` that was not published, `open` succeeded without a warning, and the old password still logged in.
 
-**Cause.** `open` and `pre-open` compare only the reference data with the files. `next-day` refuses any unpublished edit.
+**Cause.** `open` and `pre-open` compared only the reference data with the files.
 
-**Fix.** None has been tried.
+**Fix.** Both refuse any unpublished edit, with the check that `next-day` has.
 
-**Test.** None yet.
+**Test.** `ReferenceDataIT.shouldNotOpenTheMarketWhileAReplacedPasswordIsUnpublished`.
+
+**Cost.** None.

@@ -8,6 +8,6 @@ Status: fixed.
 
 **Cause.** `add-member` numbered sessions from the configuration alone.
 
-**Fix.** It also numbers above every session of the partitions that answer. If none has a primary, it still knows only the configuration.
+**Fix.** It also numbers above every session of the partitions. On a day with a restore or a promotion with a loss, it and a `publish-config` that adds an account need every partition to answer.
 
 **Test.** `StandbyIT.shouldNotGiveANewMemberASessionWhoseConfigurationWasLost`.

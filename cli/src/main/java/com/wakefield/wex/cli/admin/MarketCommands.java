@@ -70,6 +70,7 @@ final class MarketCommands {
             if (!edited.listings().equals(config.listings())) {
                 MatcherStatuses.readUntilTimeout(client).requireNoDifferences(edited, "nothing has changed");
             }
+            client.requireNoLocalEdits();
             MarketOperations.Command command =
                     new Primaries(client).createCommand(name, 0, List.of(MarketCommand.forMarket(action)));
             // Each partition opens once it has been compared, so one that is down does not delay the others.
@@ -84,7 +85,6 @@ final class MarketCommands {
                         ? "nothing has changed"
                         : "only partitions " + openPartitions + " are open";
                 matchers.requireNoDifferences(config, outcome);
-                matchers.requireNoDifferences(edited, outcome);
                 wasPreOpen |= matchers.hasMarketStatus(MarketStatus.PRE_OPEN);
                 Primaries.requireAll(new Primaries(client, matchers::includesPartition)
                         .callPrimaries(MarketOperations.EXECUTE, command));

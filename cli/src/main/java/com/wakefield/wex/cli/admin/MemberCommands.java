@@ -50,11 +50,11 @@ final class MemberCommands {
         @Override
         protected void runCommand(AdminClient client) {
             ClusterConfig config = client.getConfig();
-            // A promotion can keep a session's entries and lose the configuration that added it.
-            List<Integer> journaledSessions = MatcherStatuses.readAvailable(client).getStatuses().values().stream()
-                    .flatMap(status -> status.sessions().stream())
-                    .map(session -> session.session())
-                    .toList();
+            List<Integer> journaledSessions =
+                    MatcherStatuses.readBeforeAddingSessions(client).getStatuses().values().stream()
+                            .flatMap(status -> status.sessions().stream())
+                            .map(session -> session.session())
+                            .toList();
             Consumer<ClusterDirectory> editor = draft -> {
                 Set<Integer> usedSessions = new HashSet<>(journaledSessions);
                 usedSessions.addAll(draft.loadConfig().removedSessions().keySet());

@@ -21,6 +21,7 @@ import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.config.cluster.NodePlanner;
 import com.wakefield.wex.config.market.EndedDaysFile;
 import com.wakefield.wex.config.market.EndedDaysFile.EndedDay;
+import com.wakefield.wex.config.market.LostHistories;
 import com.wakefield.wex.config.market.LostHistory;
 import com.wakefield.wex.config.market.RenamedSymbolsFile;
 import com.wakefield.wex.config.market.StartOfDayFile;
@@ -299,7 +300,7 @@ final class NextDayCommand extends TopologyCommand {
                         client.getVersion().endedDays().stream()
                                 .filter(day -> day.tradingDay() == tradingDay)
                                 .map(EndedDay::recoveryNumber),
-                        LostHistory.read(draftPath).stream()
+                        LostHistories.read(draftPath.resolve(LostHistories.FILE_NAME)).rows().stream()
                                 .filter(lost -> lost.mayInclude(tradingDay, today))
                                 .map(LostHistory::recoveryNumber))
                 .mapToInt(usedNumber -> usedNumber + 1)

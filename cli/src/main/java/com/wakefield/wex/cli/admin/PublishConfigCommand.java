@@ -28,8 +28,12 @@ final class PublishConfigCommand extends AdminSubcommand {
                 edited.config().accounts().stream().map(Account::session).collect(toSet());
         boolean needsAllPartitions = !edited.config().listings().equals(config.listings())
                 || !config.accounts().stream().map(Account::session).allMatch(editedSessions::contains);
-        MatcherStatuses matchers =
-                needsAllPartitions ? MatcherStatuses.readAll(client) : MatcherStatuses.readAvailable(client);
+        boolean addsSessions = editedSessions.size() > config.accounts().size();
+        MatcherStatuses matchers = needsAllPartitions
+                ? MatcherStatuses.readAll(client)
+                : addsSessions
+                        ? MatcherStatuses.readBeforeAddingSessions(client)
+                        : MatcherStatuses.readAvailable(client);
         finishChange(client, config, client.publishLocalFiles(edited, matchers), List.of());
         String heading =
                 matchers.hasDayEnded() ? "these differences end with the next day:" : "these differences have ended:";

@@ -9,6 +9,7 @@ import com.wakefield.wex.config.accounts.CredentialsFile;
 import com.wakefield.wex.config.accounts.OperatorsFile;
 import com.wakefield.wex.config.cluster.ClusterFile;
 import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.market.LostHistories;
 import com.wakefield.wex.config.market.LostHistory;
 import com.wakefield.wex.replication.backup.OperatorFork;
 import com.wakefield.wex.replication.backup.ReplicaRestore;
@@ -42,8 +43,7 @@ record Restore(BackupDirectory backup, RestoreTarget target, ClusterFile cluster
         OperatorsFile.write(target.path().resolve(OperatorsFile.NAME), operators);
         ClusterConfig config = cluster.loadConfig();
         Instant now = Instant.now();
-        LostHistory.create(config, fork.recoveryNumber(), now)
-                .addTo(ConfigFiles.read(target.path()))
+        LostHistories.appendRow(ConfigFiles.read(target.path()), LostHistory.create(config, fork.recoveryNumber(), now))
                 .write(target.path());
         writeReplicas(cluster, config, fork, now);
         progress.accept("the replaced files are in "

@@ -14,6 +14,7 @@ import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.cluster.NodeCounts;
 import com.wakefield.wex.config.cluster.NodePlanner;
 import com.wakefield.wex.config.cluster.Service;
+import com.wakefield.wex.config.market.LostHistories;
 import com.wakefield.wex.config.text.InputException;
 import com.wakefield.wex.config.text.LockFile;
 import com.wakefield.wex.launcher.DirectoryOption;
@@ -113,7 +114,10 @@ public final class RestoreCommand implements Callable<Integer> {
         }
         requireNoRunningReplica(clusterFile);
         int recoveryNumber = OperatorFork.chooseRecoveryNumber(
-                info.journals(), target.readRecoveryNumber(), MILLISECONDS.toNanos(System.currentTimeMillis()));
+                info.journals(),
+                target.readRecoveryNumber(),
+                findStartNumber(backup, stored, target),
+                MILLISECONDS.toNanos(System.currentTimeMillis()));
         String operatorName = operatorOption
                 .selectOperator(OperatorsFile.read(target.findOriginalFile(OperatorsFile.NAME)), target.path())
                 .username();
@@ -132,6 +136,13 @@ public final class RestoreCommand implements Callable<Integer> {
             printProgress(
                     "warning: archive_root belongs to the original, and is now unset; see docs/storage.md to set one up");
         }
+    }
+
+    /** Returns the number from which an earlier restore into {@code target} may have begun the backup's day again. */
+    private static int findStartNumber(BackupDirectory backup, ClusterFile stored, RestoreTarget target) {
+        return LostHistories.read(target.findOriginalFile(LostHistories.FILE_NAME))
+                .findNumberUnknownTo(
+                        LostHistories.read(backup.getConfigPath().resolve(LostHistories.FILE_NAME)), stored.day());
     }
 
     private ClusterFile planClusterFile(ClusterFile stored, RestoreTarget target) {

@@ -1,7 +1,9 @@
 package com.wakefield.wex.cli.order;
 
 import com.wakefield.wex.config.ClusterDirectory;
+import com.wakefield.wex.config.PastDays;
 import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.market.LostHistories;
 import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.partition.stored.StoredPartition;
 import com.wakefield.wex.protocol.ReportListener;
@@ -95,6 +97,12 @@ public final class PastDayReports {
                 .toList();
         int recoveryNumber =
                 disks.stream().mapToInt(DataDirectory::readRecoveryNumber).max().orElse(0);
+        LostHistories lostHistories = PastDays.readLostHistories(directory.path());
+        if (!disks.isEmpty() && disks.stream().allMatch(disk -> DataDirectory.isVoid(disk, lostHistories))) {
+            throw new IllegalStateException(directory.getDataRoot()
+                    + " has only a history of that day which a restore or promotion has made void; if the day has"
+                    + " ended again since, run the command on a host that was up then");
+        }
         return disks.stream()
                 .filter(disk -> DataDirectory.readRecoveryNumber(disk) == recoveryNumber)
                 .toList();

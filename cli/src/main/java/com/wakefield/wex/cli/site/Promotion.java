@@ -6,12 +6,15 @@ import com.wakefield.wex.cli.admin.client.ConfigBallot;
 import com.wakefield.wex.cli.admin.client.NodeReplies;
 import com.wakefield.wex.cli.output.TextTable;
 import com.wakefield.wex.cli.site.SetHandover.Replicas;
+import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.SiteFile;
 import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.market.LostHistories;
 import com.wakefield.wex.config.market.LostHistory;
+import com.wakefield.wex.replication.backup.JournalCut;
 import com.wakefield.wex.replication.backup.JournalEvidence;
 import com.wakefield.wex.replication.backup.OperatorFork;
 import com.wakefield.wex.server.MaintenanceOperations;
@@ -209,7 +212,7 @@ public record Promotion(OperatorClient client, Request request, PrintWriter outp
                 .toList();
         handovers.forEach(handover -> handover.lossCause()
                 .ifPresent(cause -> allowLoss(handover.cut().replicaSet() + " may lack saved entries: " + cause)));
-        OperatorFork fork = createFork(handovers, own, old);
+        OperatorFork fork = createFork(handovers, own, old, newSite.version().config(), files);
         List<String> sourceNames =
                 handovers.stream().map(handover -> handover.source().name()).toList();
         SiteClient.requireAll(
@@ -225,8 +228,8 @@ public record Promotion(OperatorClient client, Request request, PrintWriter outp
         Instant now = Instant.EPOCH.plusNanos(client.getClock().getWallClockNs());
         return new Activation(
                 ballot,
-                LostHistory.create(newSite.version().config(), fork.recoveryNumber(), now)
-                        .addTo(files));
+                LostHistories.appendRow(
+                        files, LostHistory.create(newSite.version().config(), fork.recoveryNumber(), now)));
     }
 
     /** Without the operator's statement, a slow or missing replica must not turn a planned switch into a loss. */
@@ -247,22 +250,30 @@ public record Promotion(OperatorClient client, Request request, PrintWriter outp
         progress.accept("warning: " + cause);
     }
 
-    private OperatorFork createFork(List<SetHandover> handovers, Replicas own, Replicas old) {
+    private OperatorFork createFork(
+            List<SetHandover> handovers, Replicas own, Replicas old, ClusterConfig config, ConfigFiles files) {
         List<JournalEvidence> journals = Stream.concat(
                         own.journals().values().stream(), old.journals().values().stream())
                 .toList();
         boolean lossless =
                 handovers.stream().allMatch(handover -> handover.lossCause().isEmpty());
+        int usedNumber = journals.stream()
+                .mapToInt(JournalEvidence::highestRecoveryNumber)
+                .reduce(
+                        LostHistories.parse(files).findMinRecoveryNumber(config.day())
+                                - config.getFirstRecoveryNumber(),
+                        Math::max);
+        // An unheard promotion of the other site can have chosen from the same clock value. If this site has followed
+        // since, that one was lossless or is in its files.
+        int skippedCount = lossless ? 0 : SiteFile.find(files).orElseThrow().wasActive() ? 2 : 1;
+        List<JournalCut> cuts = Stream.concat(
+                        journals.stream().map(JournalEvidence::cut),
+                        handovers.stream().map(SetHandover::cut))
+                .toList();
         return new OperatorFork(
                 OperatorFork.chooseRecoveryNumber(
-                        Stream.concat(
-                                        journals.stream().map(JournalEvidence::cut),
-                                        handovers.stream().map(SetHandover::cut))
-                                .toList(),
-                        journals.stream()
-                                .mapToInt(JournalEvidence::highestRecoveryNumber)
-                                .reduce(0, Math::max),
-                        client.getClock().getWallClockNs()),
+                                cuts, usedNumber, 0, client.getClock().getWallClockNs())
+                        + skippedCount,
                 lossless || request.keepsOpenOrders(),
                 lossless,
                 request.commandId(),

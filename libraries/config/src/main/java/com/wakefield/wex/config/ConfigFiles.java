@@ -9,7 +9,7 @@ import com.wakefield.wex.config.accounts.OperatorsFile;
 import com.wakefield.wex.config.accounts.RemovedSessionsFile;
 import com.wakefield.wex.config.cluster.ClusterFile;
 import com.wakefield.wex.config.market.EndedDaysFile;
-import com.wakefield.wex.config.market.LostHistory;
+import com.wakefield.wex.config.market.LostHistories;
 import com.wakefield.wex.config.market.RenamedSymbolsFile;
 import com.wakefield.wex.config.market.StartOfDayFile;
 import com.wakefield.wex.config.market.SymbolsFile;
@@ -44,7 +44,7 @@ public record ConfigFiles(long revision, Map<String, String> textsByName) {
             StartOfDayFile.NAME,
             RenamedSymbolsFile.NAME,
             EndedDaysFile.NAME,
-            LostHistory.FILE_NAME,
+            LostHistories.FILE_NAME,
             OperatorsFile.NAME,
             SiteFile.NAME,
             ClusterFile.NAME);

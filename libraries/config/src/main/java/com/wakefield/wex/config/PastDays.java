@@ -1,11 +1,13 @@
 package com.wakefield.wex.config;
 
 import com.wakefield.wex.config.cluster.ClusterFile;
+import com.wakefield.wex.config.market.LostHistories;
 import com.wakefield.wex.config.text.InputException;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /**
  * Writes and recognizes the directories of earlier days. They hold the live cluster's addresses and secrets, but are
@@ -20,15 +22,13 @@ public final class PastDays {
 
     /** A directory has a marker, which a copy keeps. One of the first release is recognized by its location. */
     public static boolean isPastDay(Path directory) {
-        if (Files.exists(directory.resolve(MARKER_FILE_NAME))) {
-            return true;
-        }
-        try {
-            Path parent = directory.toRealPath().getParent();
-            return parent != null && parent.endsWith(DIRECTORY_NAME) && ClusterDirectory.exists(parent.resolve(".."));
-        } catch (IOException e) {
-            return false;
-        }
+        return Files.exists(directory.resolve(MARKER_FILE_NAME))
+                || findClusterPath(directory).isPresent();
+    }
+
+    /** Returns the forks that the cluster of the earlier day {@code directory} knows, those after that day included. */
+    public static LostHistories readLostHistories(Path directory) {
+        return LostHistories.read(findClusterPath(directory).orElse(directory).resolve(LostHistories.FILE_NAME));
     }
 
     /** Throws an {@link InputException} if {@code directory} is that of an earlier day. */
@@ -66,6 +66,17 @@ public final class PastDays {
             writeMarker(dayPath);
             lastFiles.writeWithSecret(directory.path(), dayPath);
             setDataRoot(directory, tradingDay);
+        }
+    }
+
+    private static Optional<Path> findClusterPath(Path directory) {
+        try {
+            return Optional.ofNullable(directory.toRealPath().getParent())
+                    .filter(parent -> parent.endsWith(DIRECTORY_NAME))
+                    .map(Path::getParent)
+                    .filter(ClusterDirectory::exists);
+        } catch (IOException e) {
+            return Optional.empty();
         }
     }
 

@@ -1,12 +1,13 @@
 package com.wakefield.wex.server;
 
+import com.wakefield.wex.config.market.LostHistories;
 import com.wakefield.wex.replication.storage.DataDirectory;
 import com.wakefield.wex.transport.disk.Disk;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** Finds the directories to which a node has moved its data of earlier trading days. */
-record EarlierDirectories(Disk dataRoot, String nodeName) {
+record EarlierDirectories(Disk dataRoot, String nodeName, LostHistories lostHistories) {
     /** This blocks. */
     List<Disk> listDirectories() {
         Stream<Disk> fallbackRoot = dataRoot
@@ -18,6 +19,7 @@ record EarlierDirectories(Disk dataRoot, String nodeName) {
                         .filter(name -> name.matches("\\d{8}"))
                         .flatMap(day -> root.findSubdirectory(day).stream()))
                 .flatMap(day -> day.findSubdirectory(nodeName).stream())
+                .filter(directory -> !DataDirectory.isVoid(directory, lostHistories))
                 .toList();
     }
 }

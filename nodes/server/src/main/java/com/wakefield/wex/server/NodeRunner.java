@@ -13,6 +13,7 @@ import com.wakefield.wex.config.cluster.ClusterDay;
 import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.config.cluster.Service;
+import com.wakefield.wex.config.market.LostHistories;
 import com.wakefield.wex.config.text.EnumNames;
 import com.wakefield.wex.fix.FixGatewayNode;
 import com.wakefield.wex.gateway.GatewayNode;
@@ -331,7 +332,10 @@ final class NodeRunner {
     }
 
     private EarlierDirectories createEarlierDirectories() {
-        return new EarlierDirectories(new FileSystemDisk(version.directory().getDataRoot()), nodeConfig.name());
+        return new EarlierDirectories(
+                new FileSystemDisk(version.directory().getDataRoot()),
+                nodeConfig.name(),
+                LostHistories.parse(version.files()));
     }
 
     private StartConditions createStartConditions() {

@@ -7,6 +7,7 @@ import com.wakefield.wex.config.PastDays;
 import com.wakefield.wex.config.SiteFile;
 import com.wakefield.wex.config.cluster.ClusterDay;
 import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.config.text.InputException;
 import com.wakefield.wex.config.text.Names;
 import com.wakefield.wex.fix.FixGatewayNode;
@@ -137,6 +138,8 @@ public final class NodeServer {
         }
         if (node.kind().isReplicated()) {
             SiteData.prepareDirectory(directory, version, new SystemClock().getWallClockNs());
+        } else if (node.kind() == NodeKind.PUBLISHER) {
+            SiteData.recordRecoveryNumber(directory.directory(), version);
         }
     }
 

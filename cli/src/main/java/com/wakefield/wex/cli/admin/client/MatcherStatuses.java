@@ -9,6 +9,7 @@ import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.accounts.RemovedSessionsFile;
 import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.market.Listing;
+import com.wakefield.wex.config.market.LostHistories;
 import com.wakefield.wex.config.market.MarketCommand;
 import com.wakefield.wex.config.market.RenamedSymbolsFile;
 import com.wakefield.wex.config.text.EnumNames;
@@ -51,6 +52,17 @@ public final class MatcherStatuses {
         MatcherStatuses matchers = readUntilTimeout(client);
         matchers.requireAllPartitions();
         return matchers;
+    }
+
+    /**
+     * Asks the partitions that can have a session which the configuration lacks. After a promotion that is any of them,
+     * since it can keep a session's entries and lose the change that added it.
+     */
+    public static MatcherStatuses readBeforeAddingSessions(AdminClient client) {
+        return LostHistories.parse(client.getVersion().files())
+                        .includesDay(client.getConfig().day())
+                ? readAll(client)
+                : readAvailable(client);
     }
 
     /** Asks every partition, and leaves out those that have no primary for the whole timeout. */

@@ -4,6 +4,7 @@ import com.wakefield.wex.config.text.EnumNames;
 import com.wakefield.wex.config.text.InputException;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,6 +63,15 @@ public final class CsvReader implements AutoCloseable {
                 reader.close();
                 throw e;
             }
+        } catch (IOException e) {
+            throw new InputException(file, e);
+        }
+    }
+
+    /** Like {@link #open} for {@code text}. Errors name {@code file}, which is not read. */
+    public static CsvReader openText(Path file, String text, List<String> requiredColumns) {
+        try {
+            return new CsvReader(file, new BufferedReader(new StringReader(text)), requiredColumns);
         } catch (IOException e) {
             throw new InputException(file, e);
         }

@@ -43,15 +43,17 @@ public record OperatorFork(
     /**
      * Returns a recovery number above those in {@code cuts} and {@code usedNumber}. The lost entries may have had
      * recoveries too, and so may another copy. So it also grows with the age of the day, faster than they can occur.
+     *
+     * @param startNumber the highest number from which another history may have begun this day
      */
-    public static int chooseRecoveryNumber(List<JournalCut> cuts, int usedNumber, long wallClockNs) {
+    public static int chooseRecoveryNumber(List<JournalCut> cuts, int usedNumber, int startNumber, long wallClockNs) {
         long dayStartNs = cuts.stream()
                 .filter(cut -> cut.endPosition() > 0)
                 .mapToLong(JournalCut::firstEntryNs)
                 .min()
                 .orElse(wallClockNs);
-        long clockNumber =
-                Math.min(MAX_CLOCK_RECOVERY_NUMBER, (wallClockNs - dayStartNs) / RECOVERY_NUMBER_INTERVAL_NS);
+        long clockNumber = Math.min(
+                MAX_CLOCK_RECOVERY_NUMBER, startNumber + (wallClockNs - dayStartNs) / RECOVERY_NUMBER_INTERVAL_NS);
         return 1
                 + cuts.stream()
                         .mapToInt(cut -> Recoveries.getRecoveryNumber(cut.lastEpoch()))

@@ -1,6 +1,7 @@
 package com.wakefield.wex.replication.storage;
 
 import com.wakefield.wex.config.cluster.ClusterDay;
+import com.wakefield.wex.config.market.LostHistories;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.replication.log.JournalCopier;
@@ -18,6 +19,7 @@ import com.wakefield.wex.replication.segment.SegmentFiles;
 import com.wakefield.wex.replication.segment.SegmentIdentities;
 import com.wakefield.wex.transport.disk.Disk;
 import com.wakefield.wex.transport.disk.DiskTree;
+import java.util.List;
 import java.util.Optional;
 import org.agrona.DirectBuffer;
 
@@ -31,6 +33,9 @@ public record DataDirectory(DiskTree directory, DiskTree dataRoot, String nodeNa
     public static final String RECOVERY_FILE_NAME = "recovery-number";
 
     public static final String LOCK_FILE_NAME = "node.lock";
+
+    /** Exists once a publisher has stored the day's whole ITCH session. */
+    public static final String ITCH_END_FILE_NAME = "itch-end";
 
     /** The subdirectory that keeps earlier data if {@code dataRoot} cannot. */
     public static final String FALLBACK_ROOT_NAME = "past-days";
@@ -74,7 +79,7 @@ public record DataDirectory(DiskTree directory, DiskTree dataRoot, String nodeNa
                 rollover.moveFiles(UNIDENTIFIED_GROUP_NAME);
             }
         } else if (stored.day().precedes(expected.day())) {
-            rollover.moveFiles(Integer.toString(stored.day().tradingDay()));
+            moveEndedDay(stored.day());
         } else {
             stored.requireEqualTo(expected, "the data in " + directory);
         }
@@ -154,21 +159,26 @@ public record DataDirectory(DiskTree directory, DiskTree dataRoot, String nodeNa
 
     /**
      * Returns the number of the last recovery, restore or promotion in the synced journal on {@code disk}, the day's
-     * first included.
+     * first included. For a publisher's directory, it is the number that its configuration showed.
      */
     public static int readRecoveryNumber(Disk disk) {
         return FirstRecoveryFile.readNumber(disk).orElse(0)
                 + Recoveries.getRecoveryNumber(JournalSyncer.readSyncedEnd(disk).lastEpoch());
     }
 
+    /** Returns whether {@code disk} has a day as it was before one of {@code lostHistories} replaced it. */
+    public static boolean isVoid(Disk disk, LostHistories lostHistories) {
+        return IdentityFile.read(disk)
+                .filter(identity -> readRecoveryNumber(disk) < lostHistories.findMinRecoveryNumber(identity.day()))
+                .isPresent();
+    }
+
     /** Moves the data aside if its identity file names a day before {@code day}. */
     public void moveEarlierDay(ClusterDay day) {
-        DataRollover rollover = createRollover();
-        rollover.finishMove();
+        createRollover().finishMove();
         IdentityFile.read(directory)
                 .filter(stored -> stored.day().precedes(day))
-                .ifPresent(stored ->
-                        rollover.moveFiles(Integer.toString(stored.day().tradingDay())));
+                .ifPresent(stored -> moveEndedDay(stored.day()));
     }
 
     /**
@@ -188,6 +198,38 @@ public record DataDirectory(DiskTree directory, DiskTree dataRoot, String nodeNa
             segments.insertHeaders(identity);
         }
         IdentityFile.write(disk, identity);
+    }
+
+    private void moveEndedDay(ClusterDay day) {
+        createRollover().moveFiles(Integer.toString(day.tradingDay()), this::supersedesOccupant);
+    }
+
+    /**
+     * Readers use the directory with the node's name, so that must be the date's latest history. Day counters compare
+     * only within one history, and therefore after the recovery numbers.
+     */
+    private boolean supersedesOccupant(Disk occupant) {
+        ClusterDay day = IdentityFile.read(directory).map(DataIdentity::day).orElse(null);
+        ClusterDay occupantDay =
+                IdentityFile.read(occupant).map(DataIdentity::day).orElse(null);
+        if (day == null || occupantDay == null || day.clusterId() != occupantDay.clusterId()) {
+            return false;
+        }
+        int numberDifference = readRecoveryNumber(directory) - readRecoveryNumber(occupant);
+        if (numberDifference != 0) {
+            return numberDifference > 0;
+        }
+        if (!day.equals(occupantDay)) {
+            return occupantDay.precedes(day);
+        }
+        // One of the two is from copied files. A day that was resumed from them has started another history.
+        return occupant.exists(JournalSyncer.FILE_NAME)
+                ? !readHistoryIds(occupant).containsAll(readHistoryIds(directory))
+                : directory.exists(ITCH_END_FILE_NAME) || !occupant.exists(ITCH_END_FILE_NAME);
+    }
+
+    private List<Long> readHistoryIds(Disk disk) {
+        return readJournalIndex(disk, sizes).getHistoryChain().listIds(Long.MAX_VALUE);
     }
 
     private DataRollover createRollover() {

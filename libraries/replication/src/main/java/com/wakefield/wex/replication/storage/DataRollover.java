@@ -1,8 +1,5 @@
 package com.wakefield.wex.replication.storage;
 
-import com.wakefield.wex.replication.log.JournalSyncer;
-import com.wakefield.wex.replication.metadata.DataIdentity;
-import com.wakefield.wex.replication.metadata.IdentityFile;
 import com.wakefield.wex.replication.segment.ArchiveLocation;
 import com.wakefield.wex.replication.segment.SegmentArchiver;
 import com.wakefield.wex.transport.disk.Disk;
@@ -11,8 +8,8 @@ import com.wakefield.wex.transport.disk.DiskTree;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,12 +44,18 @@ public final class DataRollover {
 
     /** Moves the files to {@code groupName/nodeName} in the data root. If that fails, they stay on their own device. */
     public void moveFiles(String groupName) {
+        moveFiles(groupName, occupant -> false);
+    }
+
+    /** Like {@link #moveFiles(String)}, but takes the name from a directory that {@code isSuperseded} accepts. */
+    void moveFiles(String groupName, Predicate<Disk> isSuperseded) {
         try {
-            copyFiles(dataRoot.openSubdirectory(groupName));
+            copyFiles(dataRoot.openSubdirectory(groupName), isSuperseded);
         } catch (UncheckedIOException e) {
             LOG.error("cannot keep earlier data in {}: {}", dataRoot, e.getMessage());
             copyFiles(
-                    directory.openSubdirectory(DataDirectory.FALLBACK_ROOT_NAME).openSubdirectory(groupName));
+                    directory.openSubdirectory(DataDirectory.FALLBACK_ROOT_NAME).openSubdirectory(groupName),
+                    isSuperseded);
         }
         directory.open(MARKER_NAME).close();
         directory.syncDirectory();
@@ -68,7 +71,7 @@ public final class DataRollover {
     void replaceFiles(String replacementName, boolean keepsArchiveLink) {
         finishMove();
         if (dataRoot.findSubdirectory(nodeName).isEmpty()) {
-            copyFiles(dataRoot);
+            copyFiles(dataRoot, occupant -> false);
         }
         HaltMarker.write(directory, INTERRUPTION_CAUSE);
         listEntries(directory).stream()
@@ -104,7 +107,7 @@ public final class DataRollover {
         }
     }
 
-    private void copyFiles(DiskTree parent) {
+    private void copyFiles(DiskTree parent, Predicate<Disk> isSuperseded) {
         String temporaryName = nodeName + ".tmp";
         parent.deleteTree(temporaryName);
         try {
@@ -113,40 +116,23 @@ public final class DataRollover {
             parent.deleteTree(temporaryName);
             throw e;
         }
-        String name = selectName(parent);
+        String name = selectName(parent, isSuperseded);
         parent.rename(temporaryName, name);
         parent.syncDirectory();
         LOG.info("moved the data in {} to {}/{}", directory, parent, name);
     }
 
-    private String selectName(DiskTree parent) {
+    private String selectName(DiskTree parent, Predicate<Disk> isSuperseded) {
         String unusedName = nodeName;
         for (int number = 2; parent.findSubdirectory(unusedName).isPresent(); number++) {
             unusedName = nodeName + "." + number;
         }
-        if (parent.findSubdirectory(nodeName).filter(this::supersedesOccupant).isEmpty()) {
+        if (parent.findSubdirectory(nodeName).filter(isSuperseded).isEmpty()) {
             return unusedName;
         }
         parent.rename(nodeName, unusedName);
         parent.syncDirectory();
         return nodeName;
-    }
-
-    /**
-     * Readers use the directory with the node's name. The day from which files were restored keeps it. An earlier day
-     * of the same date gives it up, and so does a history that a restore or recovery has made void. Data without a
-     * journal cannot show that, but can be derived again.
-     */
-    private boolean supersedesOccupant(Disk occupant) {
-        Optional<DataIdentity> identity = IdentityFile.read(directory);
-        Optional<DataIdentity> occupantIdentity = IdentityFile.read(occupant);
-        if (identity.isEmpty() || occupantIdentity.isEmpty()) {
-            return false;
-        }
-        return identity.equals(occupantIdentity)
-                ? !occupant.exists(JournalSyncer.FILE_NAME)
-                        || DataDirectory.readRecoveryNumber(directory) > DataDirectory.readRecoveryNumber(occupant)
-                : occupantIdentity.get().day().precedes(identity.get().day());
     }
 
     private static void copyTree(DiskTree source, DiskTree target) {

@@ -10,6 +10,7 @@ import com.wakefield.wex.replication.TestStateMachine;
 import com.wakefield.wex.replication.consensus.ReplicaState;
 import com.wakefield.wex.replication.log.DerivedOutput;
 import com.wakefield.wex.replication.log.LogVerifier;
+import com.wakefield.wex.replication.metadata.DataIdentity;
 import com.wakefield.wex.replication.metadata.FirstRecoveryFile;
 import com.wakefield.wex.replication.metadata.IdentityFile;
 import com.wakefield.wex.replication.search.StoredState;
@@ -22,6 +23,8 @@ import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class NextDayTest {
     private static final ClusterDay SECOND_DAY = TestReplicaSet.FIRST_DAY.createNextDay(2027_01_11);
@@ -200,6 +203,76 @@ class NextDayTest {
     }
 
     @Test
+    void shouldGiveTheDirectoryOfALostDayWithAHigherCounterToTheSameDate() {
+        replicaSet.setDay(SECOND_DAY.createNextDay(2027_01_12));
+        replicas.forEach(TestReplica::enterCurrentDay);
+        replicaSet.saveInputs(5);
+        enterDay(new ClusterDay(SECOND_DAY.clusterId(), 4, 2027_01_13));
+        for (TestReplica replica : replicas) {
+            replica.crash();
+            replica.getDisk().wipe();
+            replica.getRecordDisk().wipe();
+            FirstRecoveryFile.writeNumber(replica.getDisk(), 2);
+        }
+        ClusterDay validDay = TestReplicaSet.FIRST_DAY.createNextDay(2027_01_12);
+        replicaSet.setDay(validDay);
+        replicas.forEach(TestReplica::start);
+        replicaSet.saveInputs(1);
+
+        enterDay(validDay.createNextDay(2027_01_13));
+
+        assertThat(IdentityFile.read(getPastDisk(2027_01_12)).orElseThrow().day())
+                .isEqualTo(validDay);
+    }
+
+    @Test
+    void shouldGiveTheDirectoryOfAVoidHistoryToCopiedFilesThatEndTheDayAgain() {
+        replicaSet.saveInputs(5);
+        replicaSet.finishBackgroundWork();
+        List<SimulatedDisk.Image> backup = replicaSet.createImages();
+        List<SimulatedDisk.Image> records = replicas.stream()
+                .map(replica -> replica.getRecordDisk().createImage())
+                .toList();
+        replicaSet.saveInputs(20);
+        enterSecondDay();
+        for (TestReplica replica : replicas) {
+            replica.crash();
+            replica.getDisk().restoreImage(backup.get(replicas.indexOf(replica)));
+            replica.getRecordDisk().restoreImage(records.get(replicas.indexOf(replica)));
+        }
+        replicaSet.setDay(TestReplicaSet.FIRST_DAY);
+        replicas.forEach(TestReplica::start);
+        replicaSet.saveInputs(1);
+
+        enterSecondDay();
+
+        assertThat(countEntries(getPastDisk(2027_01_08))).isLessThan(20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 0, false", "false, 1, true", "true, 0, true"})
+    void shouldGiveTheDirectoryOfAnEndedItchSessionOnlyToAnotherHistory(
+            boolean hasEnded, int recoveryNumber, boolean expectsName) {
+        absentReplica.crash();
+        SimulatedDisk disk = absentReplica.getDisk();
+        disk.wipe();
+        DataDirectory directory =
+                new DataDirectory(disk, absentReplica.getDataRoot(), "replica", TestReplicaSet.LOG_SIZES);
+        DataIdentity identity = new DataIdentity(TestReplicaSet.FIRST_DAY, "publisher");
+        directory.prepareForDerivedData(identity);
+        disk.open(DataDirectory.ITCH_END_FILE_NAME).close();
+        directory.moveEarlierDay(SECOND_DAY);
+        directory.prepareForDerivedData(identity);
+        FirstRecoveryFile.writeNumber(disk, recoveryNumber);
+        disk.open(hasEnded ? DataDirectory.ITCH_END_FILE_NAME : "itch.log").close();
+
+        directory.moveEarlierDay(SECOND_DAY);
+
+        assertThat(FirstRecoveryFile.readNumber(getPastDisk(2027_01_08)).isPresent())
+                .isEqualTo(expectsName);
+    }
+
+    @Test
     void shouldDeriveTheOutputThatWasUnwrittenAtTheEndOfTheDay() {
         replicaSet.saveInputs(100);
         replicaSet.finishBackgroundWork();
@@ -324,7 +397,11 @@ class NextDayTest {
     }
 
     private void enterSecondDay() {
-        replicaSet.setDay(SECOND_DAY);
+        enterDay(SECOND_DAY);
+    }
+
+    private void enterDay(ClusterDay day) {
+        replicaSet.setDay(day);
         replicas.forEach(TestReplica::enterCurrentDay);
         replicaSet.assertConvergence();
     }

@@ -1,6 +1,7 @@
 package com.wakefield.wex.marketdata.itch;
 
 import com.wakefield.wex.config.cluster.ClusterDay;
+import com.wakefield.wex.replication.storage.DataDirectory;
 import com.wakefield.wex.transport.Worker;
 import com.wakefield.wex.transport.disk.ChecksummedFiles;
 import com.wakefield.wex.transport.disk.Disk;
@@ -22,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * @param resumeLimits by the session's earlier names, the highest sequence number that a login may request
  */
 record EndedSession(Disk disk, ItchBlocks format, String name, ItchLog.Position end, Map<String, Long> resumeLimits) {
-    private static final String FILE_NAME = "itch-end";
+    private static final String FILE_NAME = DataDirectory.ITCH_END_FILE_NAME;
     private static final int FORMAT_VERSION = 2;
     private static final ByteBuffer NO_PACKETS = ByteBuffer.allocate(0);
     private static final Logger LOG = LoggerFactory.getLogger(EndedSession.class);

@@ -1,6 +1,7 @@
 package com.wakefield.wex.server.site;
 
 import com.wakefield.wex.config.ConfigVersion;
+import com.wakefield.wex.config.market.LostHistories;
 import com.wakefield.wex.replication.backup.PreparedFork;
 import com.wakefield.wex.replication.consensus.StandbyReplica;
 import com.wakefield.wex.replication.metadata.FirstRecoveryFile;
@@ -11,6 +12,17 @@ import com.wakefield.wex.transport.disk.Disk;
 /** Adapts a node's data directory to its site's role, before the node opens it. */
 public final class SiteData {
     private SiteData() {}
+
+    /** A publisher has no journal whose epochs would tell a restored day from the void one. */
+    public static void recordRecoveryNumber(Disk disk, ConfigVersion version) {
+        int number = Math.max(
+                version.config().getFirstRecoveryNumber(),
+                LostHistories.parse(version.files())
+                        .findMinRecoveryNumber(version.config().day()));
+        if (number > 0) {
+            FirstRecoveryFile.writeNumber(disk, number);
+        }
+    }
 
     public static void prepareDirectory(DataDirectory directory, ConfigVersion version, long wallClockNs) {
         Disk disk = directory.directory();

@@ -102,7 +102,7 @@ class BackupScenarioTest {
         long wallClockNs =
                 simulation.startProcess(BACKUP_HOST).getLoop().getClock().getWallClockNs();
         int recoveryNumber = OperatorFork.chooseRecoveryNumber(
-                copies.stream().map(ReplicaSetBackup::getCut).toList(), 0, wallClockNs);
+                copies.stream().map(ReplicaSetBackup::getCut).toList(), 0, 0, wallClockNs);
         OperatorFork fork =
                 new OperatorFork(recoveryNumber, simulation.getRandom().nextBoolean(), false, 1, "operator", "restore");
         ReplicaRestore restore = new ReplicaRestore(site.getConfig(), site.getLogSizes(), fork, wallClockNs);

@@ -16,7 +16,7 @@ import com.wakefield.wex.config.cluster.NodeCounts;
 import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.config.market.Listings;
-import com.wakefield.wex.config.market.LostHistory;
+import com.wakefield.wex.config.market.LostHistories;
 import com.wakefield.wex.config.market.StartOfDayFile;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
@@ -207,10 +207,9 @@ final class DisasterScenario {
     /** After a loss, the day is renumbered. Its start-of-day file then holds only the number. */
     static ConfigFiles deriveNextDay(ConfigFiles oldFiles) {
         Map<String, String> texts = new HashMap<>(oldFiles.textsByName());
-        Optional.ofNullable(texts.get(LostHistory.FILE_NAME))
-                .map(text -> Integer.parseInt(
-                        text.substring(text.lastIndexOf(',') + 1).strip()))
-                .ifPresent(number -> texts.put(StartOfDayFile.NAME, Integer.toString(number + 1)));
+        LostHistories.parse(oldFiles)
+                .rows()
+                .forEach(lost -> texts.put(StartOfDayFile.NAME, Integer.toString(lost.recoveryNumber() + 1)));
         ConfigFiles files = new ConfigFiles(oldFiles.revision(), texts);
         ClusterFile file = files.parseClusterFile(Path.of(""));
         LocalDate date = ClusterDay.parseDate(file.day().tradingDay()).plusDays(1);

@@ -1,5 +1,6 @@
 package com.wakefield.wex.simulator.site;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,7 +9,7 @@ import com.wakefield.wex.config.SiteFile;
 import com.wakefield.wex.config.SiteFile.Role;
 import com.wakefield.wex.config.cluster.NodeCounts;
 import com.wakefield.wex.config.cluster.NodeKind;
-import com.wakefield.wex.config.market.LostHistory;
+import com.wakefield.wex.config.market.LostHistories;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.replication.segment.LogSizes;
@@ -18,6 +19,7 @@ import com.wakefield.wex.simulator.LedgerMember;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A promotion loses only what no replica can supply, says so, and needs the operator's flag for that. */
@@ -208,7 +210,7 @@ class PromotionLossTest extends PromotionTestBase {
                             .getVersion()
                             .files()
                             .textsByName()
-                            .containsKey(LostHistory.FILE_NAME))
+                            .containsKey(LostHistories.FILE_NAME))
                     .isEqualTo(isOldSiteLost);
         });
     }
@@ -306,6 +308,39 @@ class PromotionLossTest extends PromotionTestBase {
             assertThatThrownBy(() -> runPromotion(false)).hasMessageContainingAll("nothing has changed", "is down");
 
             assertThat(scenario.getActiveSite().getVersion().getSiteRole()).isEqualTo(Role.ACTIVE);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void shouldUseAHigherNumberThanAnUnheardPromotionOfTheSameSecond(boolean isFirstLossy, boolean isStandbyAgain) {
+        runOnSmallSites(65, () -> {
+            SimulatedSite firstSite = scenario.getActiveSite();
+            SimulatedSite secondSite = scenario.getOtherSite();
+            runFor(SECONDS.toMillis(20)
+                    - NANOSECONDS.toMillis(scenario.getSimulation().getNowNs()));
+            if (isFirstLossy) {
+                firstSite.getNodes().get(0).crash();
+            }
+            runPromotion(isFirstLossy, false, step -> {
+                if (!isStandbyAgain && output.toString().contains("open orders")) {
+                    firstSite.getNodes().forEach(SiteNode::crash);
+                }
+            });
+            scenario.swapSites();
+            scenario.waitUntil(
+                    () -> !isStandbyAgain || firstSite.getVersion().getSiteRole() == Role.STANDBY, () -> "a standby");
+            int firstNumber = DataDirectory.readRecoveryNumber(
+                    secondSite.getNodes().get(1).getDisk());
+            secondSite.getNodes().forEach(SiteNode::crash);
+            firstSite.startNodes();
+
+            runPromotion(true);
+
+            scenario.resumeAtOtherSite();
+            assertThat(DataDirectory.readRecoveryNumber(
+                            firstSite.getNodes().get(1).getDisk()))
+                    .isGreaterThan(firstNumber);
         });
     }
 

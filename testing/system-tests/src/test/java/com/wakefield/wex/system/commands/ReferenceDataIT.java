@@ -118,6 +118,21 @@ class ReferenceDataIT extends SystemTestBase {
         assertThat(runAdmin("audit")).containsPattern("@node +- +publish-config\n");
     }
 
+    @Test
+    void shouldNotOpenTheMarketWhileAReplacedPasswordIsUnpublished() {
+        runAdmin("close");
+        replaceText(
+                "D/credentials.csv",
+                loadClusterConfig().accounts().get(0).credentials().password(),
+                "replacement0password");
+
+        expectAdminFailure("pre-open", "credentials.csv: differs from what the nodes use");
+        expectAdminFailure("open", "credentials.csv: differs from what the nodes use");
+
+        runAdmin("publish-config");
+        runAdmin("open");
+    }
+
     private String runAdmin(String arguments) {
         return runWex("admin " + arguments + " --dir D");
     }

@@ -103,6 +103,32 @@ class RestoreIT extends DisasterTestBase {
     }
 
     @Test
+    void shouldReadOnlyTheLatestHistoryOfADayAfterAnOlderAndANewerBackupWereRestored() {
+        createCluster("--sessions 4 --symbols symbols.csv");
+        LocalDate firstDate = ClusterDay.parseDate(loadClusterConfig().tradingDay());
+        runWex("admin close --dir D");
+        runWex("admin backup --dir D --output B");
+        runWex("admin next-day --dir D " + firstDate.plusDays(1));
+        runWex("admin backup --dir D --output newer");
+        restoreInPlace("B");
+        LocalDate date = firstDate.plusDays(2);
+        String voidMatchId = tradeOnNextDay(date, 500);
+        int voidNumber = loadClusterConfig().getFirstRecoveryNumber();
+        runWex("admin next-day --dir D " + date.plusDays(1));
+        String inquiry = "admin find-order --dir D --order-id 1 --day " + date + " --member "
+                + loadClusterConfig().accounts().get(0).member();
+        assertThat(runWex(inquiry)).contains(voidMatchId);
+
+        restoreInPlace("newer");
+
+        startWex(inquiry).expectFailure("has made void");
+        String matchId = tradeOnNextDay(date, 7);
+        assertThat(loadClusterConfig().getFirstRecoveryNumber()).isGreaterThan(voidNumber);
+        runWex("admin next-day --dir D " + date.plusDays(1));
+        assertThat(runWex(inquiry)).contains(matchId).doesNotContain(voidMatchId);
+    }
+
+    @Test
     void shouldKeepOpenOrdersOnRequestAndLeaveTheOriginalAndItsArchiveAlone() throws IOException {
         createCluster("--sessions 4 --symbols symbols.csv");
         enterFirstOrder("order enter --dir D --session 1 buy 100 ACME 9.00");
@@ -206,7 +232,14 @@ class RestoreIT extends DisasterTestBase {
                         .listFiles().stream().anyMatch(name -> name.startsWith("snapshot-")));
     }
 
-    /** Kills every node, and leaves only the secrets in D. */
+    /** Keeps the directories of ended days. */
+    private void restoreInPlace(String backupName) {
+        runWex("cluster stop --dir D");
+        FileSystemDisk dataRoot = new FileSystemDisk(workingDirectory.resolve("D/data"));
+        loadClusterConfig().nodes().forEach(node -> dataRoot.deleteTree(node.name()));
+        runWex("cluster restore --dir D --from " + backupName);
+    }
+
     /** Begins {@code date}, and closes it after one trade. Returns its match ID. */
     private String tradeOnNextDay(LocalDate date, int quantity) {
         runWex("admin next-day --dir D " + date);
@@ -222,6 +255,7 @@ class RestoreIT extends DisasterTestBase {
                 .group(1);
     }
 
+    /** Kills every node, and leaves only the secrets in D. */
     private void destroyCluster() {
         killNodes(findNodes(node -> node.has("pid")));
         FileSystemDisk disk = new FileSystemDisk(workingDirectory.resolve("D"));

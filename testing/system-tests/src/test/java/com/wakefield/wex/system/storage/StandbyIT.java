@@ -13,6 +13,8 @@ import com.wakefield.wex.config.accounts.CredentialsFile;
 import com.wakefield.wex.config.cluster.ClusterDay;
 import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.config.cluster.Service;
+import com.wakefield.wex.config.market.LostHistories;
+import com.wakefield.wex.config.market.LostHistory;
 import com.wakefield.wex.config.text.TextFiles;
 import com.wakefield.wex.launcher.Launcher;
 import com.wakefield.wex.protocol.codec.ReportType;
@@ -21,6 +23,7 @@ import com.wakefield.wex.system.WexProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -244,8 +247,23 @@ class StandbyIT extends DisasterTestBase {
         runWex("admin add-member --dir D lost --accounts native");
         List<Integer> lostSessions = listSessions("lost");
         runWex("cluster stop --dir D");
-        store.storeFiles(new ConfigFiles(store.loadPublishedVersion().getRevision() + 1, earlierFiles.textsByName()));
+        store.storeFiles(LostHistories.appendRow(
+                new ConfigFiles(store.loadPublishedVersion().getRevision() + 1, earlierFiles.textsByName()),
+                LostHistory.create(loadConfig("D"), 1, Instant.now())));
         // Both commands then report that the matchers have a session which the files lack.
+        startWex("cluster start --dir D").waitForExit();
+        // Two replicas can store a change, but elect no primary after a cold start.
+        runWex("cluster stop --dir D");
+        List<WexProcess> replicas = Stream.of(0, 1)
+                .map(index -> startWex("node --dir D --name replica-0-" + index))
+                .toList();
+        WexProcess.waitUntil(
+                "two replicas",
+                () -> replicas.stream().allMatch(node -> node.toString().contains("starting replica")));
+        startWex("admin add-member --dir D newcomer --accounts native --timeout 3")
+                .expectFailure("partition");
+        assertThat(listSessions("newcomer")).isEmpty();
+        runWex("cluster stop --dir D");
         startWex("cluster start --dir D").waitForExit();
 
         startWex("admin add-member --dir D newcomer --accounts native").waitForExit();
