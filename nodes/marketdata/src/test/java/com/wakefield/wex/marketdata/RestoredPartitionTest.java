@@ -1,5 +1,7 @@
 package com.wakefield.wex.marketdata;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.cluster.Service;
@@ -71,11 +73,31 @@ class RestoredPartitionTest {
                 .endsWith("{'type':'rejected','symbol':'ACME','reason':'unknown_sequence'}", readLastBook(browser, 0));
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {LOST_BID_COUNT, LOST_BID_COUNT + 1})
+    void shouldReplaceAVoidBookWhoseSequenceTheNewHistoryHasReached(int bidCount) {
+        SimulatedBrowser browser = new SimulatedBrowser(feed, "relay-2-0");
+        browser.sendRequest("{'type':'subscribe','symbols':['ACME']}");
+        enterBids(LOST_BID_COUNT, 90_000);
+        String voidBook = readLastBook(browser, 100);
+
+        restorePartition(bidCount);
+
+        assertThat(readLastBook(browser, 5_000))
+                .as("the book after " + voidBook)
+                .contains("'symbol_sequence':" + bidCount + ",", "'stale':false", "9.1");
+    }
+
     private void restorePartition() {
+        restorePartition(0);
+    }
+
+    private void restorePartition(int newBidCount) {
         RESTORED_NODES.forEach(name -> feed.getProcess(name).crash());
         RESTORED_NODES.forEach(name -> feed.getDisk(name).restoreImage(images.get(RESTORED_NODES.indexOf(name))));
         feed.partition = new MockPartition(TestClusters.LISTINGS);
         feed.partition.appendControlInput(History.encodeInput(History.MIN_ID, feed.partition.getEndPosition()));
+        enterBids(newBidCount, 91_000);
         RESTORED_NODES.forEach(feed::startNode);
         feed.waitUntil(feed.getNode(PUBLISHER)::isReady);
     }
