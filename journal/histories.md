@@ -34,8 +34,13 @@ A FIX shard cannot take a notice followed by reused numbers, since an ExecID is 
 It assumes that the clock was not ahead at an earlier cold election of the day, and that a partition averages under 4 million orders a second. A day's first history starts at 1.
 
 `RestoreScenario` found one exception. If a backup holds entries that were never saved, and that a failover replaced, the restore matches them before its history starts, with the IDs of their
-replacements. Moving the range at the last saved entry would change IDs that may have been reported. Moving it at every failover would close the gap, but then one primary with a fast clock
-would spoil the day's later ranges. It is a stated limit.
+replacements. Moving the range at the last saved entry would change IDs that may have been reported. So the successor skips IDs ([bug 1063](bugs/1063-discarded-entries-share-ids.md)):
+
+| At a failover | Result |
+|---|---|
+| Move to the clock's range | One primary with a fast clock would spoil the day's later ranges |
+| Skip a constant | The discarded entries can include their own primary's skip, and then both arrive at the same ID |
+| **Skip 10 million for each epoch of the day, but not past the clock's range** | Chosen. A day's first history is seven days below that range, so no clock matters. In a later one, the skip is at least 4 for each µs since the last ID |
 
 ## What an election refuses
 

@@ -32,7 +32,7 @@ once the member has echoed it, so it has read every order that the next login wi
 | Postpone a new primary's cancels until a gateway arrives, so that a connected login can still avert them | It assumes that nothing trades without a gateway, which an auction that runs by the clock breaks. The member is told that the partition has not confirmed |
 | Let the library answer its sent orders itself | Only the partition knows whether the first copy took effect |
 
-One race remains by design: a closed login that already lies in a paused primary's socket can still apply, and fences a successor with a lower number.
+A closed login that is already on its link cannot be withdrawn. So a login displaces a connected client only once its gateway has [repeated it](bugs/1066-delayed-login-ends-successor.md).
 
 ## Clients of earlier releases
 

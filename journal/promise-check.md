@@ -251,7 +251,7 @@ Python clients written from the docs ran against real processes on a crowded hos
 
 Smaller finds that remain:
 
-- A break that a recovery voids is announced to FIX only by the News. The operator has to repeat the break.
+- A break that a recovery voids was announced to FIX only by the News, until [bug 1064](bugs/1064-void-break-only-in-news.md).
 - After a break, an open FIX order's OrderQty exceeds CumQty plus LeavesQty, as [decided](trade-breaks.md).
 - The count in the answer to a member-wide cancel has only the sender's own orders.
 

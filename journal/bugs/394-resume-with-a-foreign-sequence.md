@@ -13,4 +13,5 @@ A history ID in each position was not built. An ordinary cold start changes the 
 
 **Test.** `ResumeTest`, and `FeedClientTest.shouldAcceptALowerSequenceOnlyAfterTheServerHasRejectedItsOwn`.
 
-**Cost.** A client without a day waits 3 s for its book. A client whose new history has already passed its sequence gets the current book without a notice.
+**Cost.** A client without a day waits 3 s for its book. A client whose new history has already passed its sequence gets the current book without a notice, which no request could show to be due.
+A book replaces all earlier state, so nothing void stays; `RestoredPartitionTest.shouldReplaceAVoidBookWhoseSequenceTheNewHistoryHasReached` covers an equal sequence too.

@@ -20,6 +20,8 @@ theirs, and would skip that News, so each Logon repeats it until it is confirmed
 
 An upgraded journal's streams have one more segment, because its first history is a restart and a new day's is not.
 
-**Limits.** Only the member knows the void fills, so they get no ExecType H. A shard that first reads a stream more than 64 segments after a restart omits the suffix.
+A member's `StreamHistory` has only the newest 64 segments, so `StreamSegments` also names the first restart. Without that, a shard that first read a stream later omitted the suffix.
 
-**Test.** The last four tests of `PartitionRollbackTest`.
+**Limit.** The void fills get no ExecType H. They are on no disk, and a Logon names none of them, so nothing could fill in its fields.
+
+**Test.** The last five tests of `PartitionRollbackTest`.

@@ -17,7 +17,7 @@ test=gateway.forwarding.GatewayRefusalTest#shouldNotAcceptARefusedIdOnANewConnec
 test=gateway.session.LoginConfirmationTest#shouldApplyAClosedLoginOnlyWhereItWasConfirmed \
   define_mutation list-no-unconfirmed-partition MemberLogin \
   'index -> !routes[index].isConfirmed()' 'index -> false'
-test=gateway.session.TakeoverTest#shouldNotEndASuccessorForAClosedLoginThatIsResentToANewPrimary \
+test=gateway.session.TakeoverTest#shouldNotUseUpTheNumberOfAClosedLoginThatIsResentToANewPrimary \
   define_mutation resend-a-closed-login PartitionLogins \
   'forwarder.disableForwardedLogin(login.token());' ''
 test=MaintenanceScenarioTest#shouldMoveMembersOffEachDrainedGatewayWithoutLosingAnOrder \

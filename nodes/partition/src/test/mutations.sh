@@ -13,6 +13,12 @@ test=gateway.session.TakeoverTest#shouldRejectASupersededHostWhileItsStandbysLog
 test=gateway.session.SessionInUseTest#shouldWaitUntilANewPrimaryKnowsTheLoginsOfAllGateways \
   define_mutation displace-a-client-that-a-new-primary-does-not-know LoginFilter \
   ' && !disconnectMonitor.isAwaitingGateways()' ''
+test=gateway.session.TakeoverTest#shouldNotEndASuccessorForAClosedLoginThatIsDelayedOnItsLink \
+  define_mutation displace-a-client-without-a-repeat LoginFilter \
+  '|| requestRepeat(login, link)' ''
+test=gateway.session.ResumeAfterRestoreTest#shouldNotGiveADiscardedTradeThatIsRestoredTheMatchIdOfItsReplacement \
+  define_mutation reuse-ids-after-a-failover Sequencer \
+  'SKIPPED_IDS_PER_EPOCH = 10_000_000' 'SKIPPED_IDS_PER_EPOCH = 0'
 test=gateway.reports.StalledReplayTest#shouldReplayFromMemoryBehindTwoStalledReplays \
   define_mutation block-replays-behind-a-stalled-read ReportReplayer \
   'if (replay == null) {' 'if (replay == null || !blockedReplays.isEmpty()) {'

@@ -173,6 +173,10 @@
     <field name="execSequence" id="5" type="int64" description="Of an operator's break, like the next two fields."/>
     <field name="symbolSequence" id="6" type="int64" description="0 for a void fill."/>
     <field name="partition" id="7" type="uint16"/>
+    <field name="reinstatementCount" id="8" type="OptionalInt32" sinceVersion="5"
+      description="How often a recovery has voided a break of the fill, which gave it a new ExecID."/>
+    <field name="reinstates" id="9" type="OptionalUint8" sinceVersion="5"
+      description="1 if this is the ExecType F that follows a void break."/>
   </sbe:message>
 
   <sbe:message name="FixListStepInput" id="229" sinceVersion="4"

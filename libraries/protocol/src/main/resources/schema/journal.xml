@@ -34,6 +34,13 @@
     <field name="loginFlags" id="10" type="OptionalUint8" sinceVersion="4" description="As in Login."/>
     <field name="openingHistoryId" id="11" type="OptionalInt64" sinceVersion="5"
       description="The newest history in the client's StreamSegments of this partition, or 0."/>
+    <field name="displacedLoginNumber" id="12" type="OptionalInt32" sinceVersion="5"
+      description="From the SessionInUse that the gateway has answered with this copy, or 0."/>
+  </sbe:message>
+
+  <sbe:message name="SkipIdsInput" id="142" sinceVersion="5"
+    description="After a failover: skips the exchange order IDs and match IDs that discarded entries can have used.">
+    <field name="count" id="1" type="int64" description="Ordinals, up to the range of the entry's timestamp."/>
   </sbe:message>
 
   <sbe:message name="LoginRenewalInput" id="141" sinceVersion="4"

@@ -169,6 +169,8 @@
     description="From the primary: a login that must not displace another has had no effect.">
     <field name="loginToken" id="1" type="int64"/>
     <field name="isCertain" id="2" type="BooleanType" description="False while some gateway has yet to name its logins."/>
+    <field name="currentLoginNumber" id="3" type="OptionalInt32" sinceVersion="5"
+      description="Unless 0, the login may displace this one once the gateway repeats it, and so shows that it is open."/>
   </sbe:message>
 
   <sbe:message name="SeenReport" id="91"

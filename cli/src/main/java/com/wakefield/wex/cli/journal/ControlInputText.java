@@ -32,6 +32,7 @@ import com.wakefield.wex.protocol.codec.ReferencePriceInputDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.SessionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.ShortSaleRestrictionInputDecoder;
+import com.wakefield.wex.protocol.codec.SkipIdsInputDecoder;
 import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.TimerInputDecoder;
@@ -184,6 +185,8 @@ record ControlInputText(int session, long symbol, String text) {
                 "history id="
                         + History.formatId(
                                 input.decode(new HistoryInputDecoder()).historyId());
+            case SkipIdsInputDecoder.TEMPLATE_ID ->
+                "skip-ids count=" + input.decode(new SkipIdsInputDecoder()).count();
             case LoginRenewalInputDecoder.TEMPLATE_ID ->
                 "renew-login session="
                         + input.decode(new LoginRenewalInputDecoder()).session();

@@ -1,5 +1,8 @@
 package com.wakefield.wex.cli.site;
 
+import com.wakefield.wex.admin.DeliveryOperations;
+import com.wakefield.wex.admin.DeliveryOperations.Recovery;
+import com.wakefield.wex.admin.DeliveryOperations.RecoveryProgress;
 import com.wakefield.wex.admin.Empty;
 import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.cli.admin.client.ConfigBallot;
@@ -20,6 +23,7 @@ import com.wakefield.wex.replication.backup.OperatorFork;
 import com.wakefield.wex.server.MaintenanceOperations;
 import com.wakefield.wex.server.MaintenanceOperations.NodeState;
 import com.wakefield.wex.server.site.FencedNode;
+import com.wakefield.wex.transport.Clock;
 import com.wakefield.wex.transport.node.Node;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -79,6 +83,7 @@ public record Promotion(OperatorClient client, Request request, PrintWriter outp
         }
         NodeReplies<NodeState> states =
                 waitUntilServing(caller.withNodes(client.readVersion().config().nodes()));
+        waitForFixSessions(caller, client.readVersion());
         if (!states.failures().isEmpty()) {
             progress.accept("warning: " + states.describeFailures());
         }
@@ -104,6 +109,33 @@ public record Promotion(OperatorClient client, Request request, PrintWriter outp
                 throw new IllegalStateException(
                         "this site is active, but does not serve yet; repeat the command to wait again ("
                                 + states.describeFailures() + ")");
+            }
+        }
+    }
+
+    /** A FIX session with void reports cancels its kept orders itself, which must precede the market's resumption. */
+    private void waitForFixSessions(SiteClient caller, ConfigVersion version) {
+        ClusterConfig config = version.config();
+        LostHistories lostHistories = LostHistories.parse(version.files());
+        if (!lostHistories.includesDay(config.day())) {
+            return;
+        }
+        Recovery recovery = new Recovery(lostHistories.findMinRecoveryNumber(config.day()));
+        SiteClient site = caller.withNodes(config.nodes()).withTimeout(SiteClient.OPTIONAL_NODE_TIMEOUT);
+        Clock clock = client.getClock();
+        long deadlineNs = clock.getMonotonicNs() + request.timeout().toNanos();
+        for (int shard = 0; shard < config.getFixShardCount(); shard++) {
+            while (site
+                    .callNodes(config.getFixGateways(shard), DeliveryOperations.POLL_RECOVERY, recovery)
+                    .replies()
+                    .values()
+                    .stream()
+                    .noneMatch(RecoveryProgress::complete)) {
+                if (clock.getMonotonicNs() > deadlineNs) {
+                    throw new IllegalStateException("this site is active, but FIX shard " + shard
+                            + " may still have orders to cancel; repeat the command before you resume the market");
+                }
+                clock.sleepUntil(clock.getMonotonicNs() + SiteClient.POLL_INTERVAL_NS);
             }
         }
     }

@@ -33,7 +33,7 @@ record SiteClient(OperatorClient client, List<NodeConfig> nodes, Duration timeou
     /** For a node that the promotion can do without. A lost one sends no refusal, and the market may be down. */
     static final Duration OPTIONAL_NODE_TIMEOUT = Duration.ofSeconds(3);
 
-    private static final long POLL_INTERVAL_NS = MILLISECONDS.toNanos(100);
+    static final long POLL_INTERVAL_NS = MILLISECONDS.toNanos(100);
 
     SiteClient withNodes(Collection<NodeConfig> newNodes) {
         return new SiteClient(client, List.copyOf(newNodes), timeout);

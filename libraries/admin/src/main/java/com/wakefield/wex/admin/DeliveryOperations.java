@@ -13,6 +13,10 @@ public final class DeliveryOperations {
     public static final Operation<StreamEnds, Backlogs> POLL_BACKLOGS =
             new Operation<>("poll-backlogs", StreamEnds.class, Backlogs.class);
 
+    /** A FIX gateway answers. A promotion waits for this before the market may resume. */
+    public static final Operation<Recovery, RecoveryProgress> POLL_RECOVERY =
+            new Operation<>("poll-recovery", Recovery.class, RecoveryProgress.class);
+
     /** A publisher answers with the readers of the day's ITCH session. */
     public static final Operation<Empty, ItchReaders> POLL_ITCH_READERS =
             new Operation<>("poll-itch-readers", Empty.class, ItchReaders.class);
@@ -22,6 +26,14 @@ public final class DeliveryOperations {
 
     /** Each open connection, and each account's last one that has closed. */
     public record ItchReaders(List<ItchReaderState> readers) {}
+
+    /** {@code recoveryNumber} includes the day's first. */
+    public record Recovery(int recoveryNumber) {}
+
+    /**
+     * {@code complete} on a primary whose sessions have all read the notices, and canceled their kept orders if due.
+     */
+    public record RecoveryProgress(boolean complete) {}
 
     /** Names trading sessions. */
     public record Sessions(List<Integer> sessions) {}

@@ -34,6 +34,7 @@ import com.wakefield.wex.protocol.codec.RecoveryInputDecoder;
 import com.wakefield.wex.protocol.codec.ReferencePriceInputDecoder;
 import com.wakefield.wex.protocol.codec.SessionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.ShortSaleRestrictionInputDecoder;
+import com.wakefield.wex.protocol.codec.SkipIdsInputDecoder;
 import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.TimerInputDecoder;
@@ -119,6 +120,8 @@ final class MarketControl {
             case DisconnectInputDecoder.TEMPLATE_ID -> onDisconnect(input.decode(new DisconnectInputDecoder()));
             case AuditInputDecoder.TEMPLATE_ID -> onAudit(input.decode(new AuditInputDecoder()));
             case HistoryInputDecoder.TEMPLATE_ID -> state.startIdRange(reports.getTimestampNs());
+            case SkipIdsInputDecoder.TEMPLATE_ID ->
+                state.skipIds(input.decode(new SkipIdsInputDecoder()).count(), reports.getTimestampNs());
             case LoginRenewalInputDecoder.TEMPLATE_ID -> {}
             case RecoveryInputDecoder.TEMPLATE_ID -> onRecovery(input.decode(new RecoveryInputDecoder()));
             default -> throw input.createUnexpectedTypeException();

@@ -347,6 +347,13 @@ public final class MarketState implements AutoCloseable {
         matchCount = Math.max(matchCount, ordinal);
     }
 
+    /** Stops at the range of {@code timestampNs}, above which a later history starts. */
+    void skipIds(long count, long timestampNs) {
+        long limit = MarketRules.computeIdRangeStart(tradingDay, timestampNs);
+        exchangeOrderCount = Math.max(exchangeOrderCount, Math.min(exchangeOrderCount + count, limit));
+        matchCount = Math.max(matchCount, Math.min(matchCount + count, limit));
+    }
+
     public long assignExchangeOrderId() {
         return MarketRules.composeExchangeId(partition, ++exchangeOrderCount);
     }

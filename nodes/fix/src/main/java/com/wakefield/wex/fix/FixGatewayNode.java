@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.sun.management.OperatingSystemMXBean;
 import com.wakefield.wex.admin.DeliveryOperations;
 import com.wakefield.wex.admin.DeliveryOperations.Backlogs;
+import com.wakefield.wex.admin.DeliveryOperations.RecoveryProgress;
 import com.wakefield.wex.admin.ManagedNode;
 import com.wakefield.wex.admin.OperationRegistry;
 import com.wakefield.wex.config.ClusterConfig;
@@ -143,6 +144,19 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
                         config.day().dayCounter(),
                         server != null,
                         server == null ? List.of() : server.pollBacklogs(request.ends())));
+        registry.register(
+                DeliveryOperations.POLL_RECOVERY,
+                (operator, request) -> new RecoveryProgress(hasFinishedRecovery(request.recoveryNumber())));
+    }
+
+    /** Returns whether this is the primary, and no session has kept orders that it is going to cancel. */
+    public boolean hasFinishedRecovery(int recoveryNumber) {
+        return server != null
+                && directory.getAccounts().stream()
+                        .filter(account -> account.protocol().isTrading())
+                        .map(account -> replica.getStateMachine().findSession(account.session()))
+                        .allMatch(session -> session == null
+                                || session.hasFinishedRecovery(recoveryNumber, config.getPartitionCount()));
     }
 
     @Override

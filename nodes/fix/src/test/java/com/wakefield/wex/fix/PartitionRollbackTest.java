@@ -12,11 +12,13 @@ import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.protocol.history.StreamHistory;
 import com.wakefield.wex.replication.recovery.JournalSummary;
 import com.wakefield.wex.replication.recovery.RecoveryEvidence;
 import com.wakefield.wex.replication.storage.LastRecovery;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.transport.node.Node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -188,6 +190,32 @@ class PartitionRollbackTest {
             member.sendOrder("11=B|55=NONE");
 
             assertThat(member.expectMessage("150=8").get(FIX44Tags.ExecID)).isNotEqualTo(lostExecId);
+        }
+    }
+
+    @Test
+    void shouldEndAnExecIdWithItsTimeAlthoughTheRestartPrecedesTheNewestSegments() {
+        try (TestExchange exchange = new TestExchange()) {
+            TradingSession session =
+                    exchange.logInNatively(exchange.getAccount("native-1").credentials(), report -> {});
+            List<NodeConfig> replicas = exchange.getConfig().getReplicas(0);
+            exchange.getProcesses(replicas).forEach(SimulatedProcess::crash);
+            replicas.forEach(exchange::startNode);
+            for (int orderId = 1; orderId <= StreamHistory.MAX_ENCODED_COUNT; orderId++) {
+                exchange.waitUntilReady();
+                replicas.stream()
+                        .filter(replica -> exchange.getNode(replica).getRole() == Node.Role.PRIMARY)
+                        .findFirst()
+                        .ifPresent(exchange::killAndRestart);
+                exchange.waitUntilReady();
+                exchange.runForMs(300);
+                session.enter(orderId, Symbols.encode("ACME"), Side.BUY, 1, Prices.parse("10"), TimeInForce.DAY);
+                exchange.runForMs(20);
+            }
+
+            TestInitiator dropCopy = exchange.logOn("fix-drop-copy-1");
+
+            assertThat(dropCopy.expectMessage("150=0").get(FIX44Tags.ExecID)).matches("\\d+-0-1-\\d+");
         }
     }
 

@@ -303,7 +303,7 @@ public final class TestExchange implements AutoCloseable {
         return authenticate(session, 0);
     }
 
-    RawConnection authenticate(int session, int gatewayIndex) {
+    public RawConnection authenticate(int session, int gatewayIndex) {
         RawConnection peer = RawConnection.connect(
                 simulation.startProcess("member").getLoop(),
                 getGatewayEndpoints().get(gatewayIndex),

@@ -1,7 +1,5 @@
 package com.wakefield.wex.marketdata;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.cluster.Service;
@@ -12,6 +10,8 @@ import com.wakefield.wex.testsupport.SimulatedDisk;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The replicas and publishers of a partition are restored from copied files, without an operator's recovery. */
 class RestoredPartitionTest {

@@ -35,7 +35,8 @@ final class LoginFilter {
     Frame filterInput(Frame input, LoginInputDecoder login, Connection link) {
         if (followsTakeover(login)
                 || (LoginFlags.isClosed(login.loginFlags()) && disconnectMonitor.hasOtherClient(login))
-                || refuseIfInUse(login, link)) {
+                || refuseIfInUse(login, link)
+                || requestRepeat(login, link)) {
             staleEncoder.session(login.session());
             return staleInput;
         }
@@ -60,21 +61,43 @@ final class LoginFilter {
         if (login.openingLoginNumber() == 0) {
             return false;
         }
-        PartitionState state = replica.getDrainedStateMachine();
-        StreamHistories histories = state.getStreamHistories();
+        StreamHistories histories = replica.getDrainedStateMachine().getStreamHistories();
         int session = login.session();
-        int appliedNumber = state.getEngine().getLoginNumber(session);
-        SequencedLogin sequenced = sequencedLoginsBySession.get(session);
-        boolean isUnapplied = sequenced != null && sequenced.number() > appliedNumber;
-        SequencedLogin current = isUnapplied
-                ? requireNonNull(sequenced)
-                : new SequencedLogin(
-                        appliedNumber,
-                        state.getClientLogins().getFirstLogin(session).clientId());
+        SequencedLogin current = findCurrentLogin(session);
+        boolean isUnapplied =
+                current.number() > replica.getDrainedStateMachine().getEngine().getLoginNumber(session);
         boolean isOfNewestHistory = isUnapplied || !histories.needsLoginRenewal(session);
         return current.clientId() != login.clientId()
                 && (current.number() > login.openingLoginNumber()
                         || (isOfNewestHistory && histories.isEarlierHistory(login.openingHistoryId())));
+    }
+
+    private SequencedLogin findCurrentLogin(int session) {
+        PartitionState state = replica.getDrainedStateMachine();
+        int appliedNumber = state.getEngine().getLoginNumber(session);
+        SequencedLogin sequenced = sequencedLoginsBySession.get(session);
+        boolean isUnapplied = sequenced != null && sequenced.number() > appliedNumber;
+        return isUnapplied
+                ? requireNonNull(sequenced)
+                : new SequencedLogin(
+                        appliedNumber,
+                        state.getClientLogins().getFirstLogin(session).clientId());
+    }
+
+    /**
+     * A login can close while it is delayed on its link, and must not end a successor with a lower number. So it
+     * displaces a connected client only once its gateway has repeated it.
+     */
+    private boolean requestRepeat(LoginInputDecoder login, Connection link) {
+        if (login.loginNumber() == 0 || !disconnectMonitor.hasOtherClient(login)) {
+            return false;
+        }
+        int currentNumber = findCurrentLogin(login.session()).number();
+        if (login.loginNumber() <= currentNumber || login.displacedLoginNumber() == currentNumber) {
+            return false;
+        }
+        link.append(new SessionInUseEncoder()).loginToken(login.loginToken()).currentLoginNumber(currentNumber);
+        return true;
     }
 
     /** Only the primary knows which logins are connected, so no session status can show this refusal. */

@@ -33,6 +33,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class Sequencer {
     private static final int PROGRESS_LENGTH = Frame.HEADER_LENGTH + LinkProgressInputEncoder.BLOCK_LENGTH;
 
+    /** More than the orders, or the trades, of a primary's unsaved entries. */
+    private static final long SKIPPED_IDS_PER_EPOCH = 10_000_000;
+
     private final EventLoop loop;
     private final Replica<PartitionState> replica;
     private final ClusterConfig config;
@@ -90,6 +93,7 @@ final class Sequencer {
                     .encode(startDay);
             appendOwnInput(input);
         }
+        skipIdsAfterFailover();
         ClusterSettings settings = config.settings();
         PartitionRules rules = new PartitionRules(
                 MarketRules.VERSION,
@@ -126,6 +130,17 @@ final class Sequencer {
                     + " of session " + session + ": "
                     + (hasFork ? JournalSummary.describeShardFork(forkHistoryId) : "its FIX shard has it")
                     + "; more than one replica has lost data");
+        }
+    }
+
+    /**
+     * A copy of the former primary's disk can bring back its discarded entries, and so their IDs. Those entries can
+     * include its own skip, so the count grows with the epoch.
+     */
+    private void skipIdsAfterFailover() {
+        long epoch = replica.getServingEpoch();
+        if (replica.getHistoryChain().histories().stream().noneMatch(history -> history.epoch() == epoch)) {
+            appendOwnInput(ControlInputs.encodeSkipIds(Recoveries.getOrdinal(epoch) * SKIPPED_IDS_PER_EPOCH));
         }
     }
 

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.wakefield.wex.config.accounts.AccessProtocol;
 import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.config.cluster.Service;
-import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.replication.metadata.DataIdentity;
 import com.wakefield.wex.replication.recovery.JournalSummary;
 import com.wakefield.wex.replication.recovery.RecoveryEvidence;
@@ -28,8 +27,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,7 +40,6 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class RestoreScenario {
     private static final Duration READY_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
-    private static final Duration MAX_REPLICATION_DELAY = Duration.ofMillis(5);
 
     private final Simulation simulation;
     private final RandomGenerator random;
@@ -52,9 +48,6 @@ final class RestoreScenario {
     private final List<LedgerMember> members;
     private final List<Map<ClusterNode, ClusterNode.MachineImage>> backups = new ArrayList<>();
     private final LedgerChecker checker = new LedgerChecker();
-    /** From its first to its last timestamp, each period in which a backup has caught a primary that was cut off. */
-    private final NavigableMap<Long, Long> unsavedPeriods = new TreeMap<>();
-
     private int recoveryNumber;
 
     private RestoreScenario(SimulatedCluster cluster) {
@@ -69,7 +62,7 @@ final class RestoreScenario {
                         cluster.getConfig(),
                         account,
                         () -> cluster.drawEndpoints(NodeKind.GATEWAY, Service.ORDER),
-                        this::checkIdsAreUnique))
+                        checker::checkIdsAreUnique))
                 .toList();
         cluster.getNodes().forEach(ClusterNode::leaveFaultModel);
     }
@@ -138,12 +131,7 @@ final class RestoreScenario {
                 replicas.forEach(peer -> cluster.getLink(primary, peer).setBlocked(true));
             }
         }
-        // The cut also catches the entries that are in flight.
-        long startNs = getWallClockNs() - MAX_REPLICATION_DELAY.toNanos();
         sendRequests();
-        if (hasUnsavedEntries) {
-            unsavedPeriods.put(startNs, getWallClockNs());
-        }
         backups.add(createImages());
         simulation.runFor(Duration.ofMillis(300));
         replicas.forEach(source ->
@@ -244,18 +232,5 @@ final class RestoreScenario {
         }
         source.getDisk().restoreImage(copy.createImage());
         members.forEach(LedgerMember::onRestore);
-    }
-
-    private long getWallClockNs() {
-        return replicas.get(0).getProcess().getLoop().getClock().getWallClockNs();
-    }
-
-    /** An unsaved entry that a restore brings back precedes the new history, so it has the IDs of its replacement. */
-    private void checkIdsAreUnique(ReportDecoder report) {
-        Map.Entry<Long, Long> period = unsavedPeriods.floorEntry(report.timestampNs());
-        if (period != null && report.timestampNs() <= period.getValue()) {
-            return;
-        }
-        checker.checkIdsAreUnique(report);
     }
 }

@@ -11,7 +11,8 @@ import java.util.Locale;
  * What the exchange told a session about an order. A field that does not apply is 0 or empty.
  *
  * @param request the action of the request that this answers
- * @param report a {@link ReportType}, in lower case like the other names. A FIX session also has "voided" and "news"
+ * @param report a {@link ReportType}, in lower case like the other names. A FIX session also has "voided", "reinstated"
+ *     and "news"
  */
 public record OrderEvent(
         long timeNs,

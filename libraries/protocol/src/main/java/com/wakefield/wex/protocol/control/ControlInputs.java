@@ -21,6 +21,7 @@ import com.wakefield.wex.protocol.codec.RecoveryInputEncoder;
 import com.wakefield.wex.protocol.codec.ReferencePriceInputEncoder;
 import com.wakefield.wex.protocol.codec.SessionRulesInputEncoder;
 import com.wakefield.wex.protocol.codec.ShortSaleRestrictionInputEncoder;
+import com.wakefield.wex.protocol.codec.SkipIdsInputEncoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputEncoder;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -125,6 +126,10 @@ public final class ControlInputs {
 
     public static DirectBuffer encodeLoginRenewal(int session) {
         return encodeInput(new LoginRenewalInputEncoder(), input -> input.session(session));
+    }
+
+    public static DirectBuffer encodeSkipIds(long count) {
+        return encodeInput(new SkipIdsInputEncoder(), input -> input.count(count));
     }
 
     public static DirectBuffer encodeRecovery(int recoveryNumber) {

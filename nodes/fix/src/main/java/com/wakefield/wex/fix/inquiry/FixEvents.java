@@ -52,13 +52,13 @@ public final class FixEvents {
                 isFill(message) ? message.matchId() : 0);
     }
 
-    /** Returns the event of an ExecType H: an operator's break of {@code fill}, or its loss in a recovery. */
+    /** Returns the event of an operator's break of {@code fill}, or of the loss of either in a recovery. */
     public static OrderEvent createTradeCancel(OrderEvent fill, FixTradeCancelMessageDecoder cancel) {
         return new OrderEvent(
                 cancel.transactNs(),
                 fill.session(),
                 "",
-                cancel.symbolSequence() == 0 ? "voided" : OrderEvent.formatName(ReportType.BROKEN),
+                formatReport(cancel),
                 formatReason(cancel.reason()),
                 fill.orderId(),
                 fill.firstOrderId(),
@@ -71,6 +71,13 @@ public final class FixEvents {
                 cancel.order().leavesQuantity(),
                 fill.exchangeOrderId(),
                 fill.matchId());
+    }
+
+    private static String formatReport(FixTradeCancelMessageDecoder cancel) {
+        if (cancel.symbolSequence() != 0) {
+            return OrderEvent.formatName(ReportType.BROKEN);
+        }
+        return cancel.reinstates() == 0 ? "voided" : "reinstated";
     }
 
     private static ReportType getReportType(FixOrderMessageDecoder message) {

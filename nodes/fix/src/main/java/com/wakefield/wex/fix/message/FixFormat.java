@@ -29,7 +29,7 @@ public enum FixFormat {
     /**
      * Stores the inputs and reports of message version 5, answers on the request's route, records the ClOrdIDs of
      * member-wide mass cancels past a session's limit, requires a reset of sessions that are created after a restore,
-     * and does less work per input.
+     * reinstates the fill of a void break, and does less work per input.
      */
     V6(6);
 

@@ -70,7 +70,7 @@ final class OrderMessageFormatter {
         }
         writer.addTimestamp(FIX44Tags.TransactTime, stored.transactNs());
         if (stored.reason() != 0) {
-            addReasonText(stored.reason(), stored.subtype() == ExecTypeValues.TradeCancel ? 0 : (int) stored.matchId());
+            addReasonText(stored.reason(), refersToFill(stored) ? 0 : (int) stored.matchId());
             writer.addInteger(WexTags.REASON_CODE, stored.reason());
         }
         addUnlessZero(WexTags.QUEUED_MICROS, stored.queuedUs());
@@ -102,7 +102,7 @@ final class OrderMessageFormatter {
     private void addExecutionReport(FixOrderMessageDecoder stored, FixOrderDecoder order) {
         char execType = (char) stored.subtype();
         boolean isTradeCancel = execType == ExecTypeValues.TradeCancel;
-        if (isTradeCancel) {
+        if (refersToFill(stored)) {
             addTradeCancelIds(stored);
         } else {
             ExecIds.addField(writer, FIX44Tags.ExecID, stored);
@@ -127,19 +127,38 @@ final class OrderMessageFormatter {
         addUnlessZero(WexTags.SYMBOL_SEQUENCE, stored.symbolSequence());
     }
 
-    /** The frame of a resolved trade cancel is followed by that of its fill. Only a break is an event of its own. */
+    /** Returns whether {@code stored} cancels a fill, or reinstates one after a void break. */
+    private static boolean refersToFill(FixOrderMessageDecoder stored) {
+        return stored.subtype() == ExecTypeValues.TradeCancel
+                || (stored.subtype() == ExecTypeValues.Trade && stored.symbolSequence() == 0);
+    }
+
+    /**
+     * The frame of such a message is followed by that of its fill, and the number of its reinstatements. Only a break
+     * is an event of its own.
+     */
     private void addTradeCancelIds(FixOrderMessageDecoder cancel) {
         int frameOffset = cancel.offset() - Frame.HEADER_LENGTH;
-        FixOrderMessageDecoder fill = new Frame()
-                .wrap(cancel.buffer(), frameOffset + Frame.readLength(cancel.buffer(), frameOffset))
-                .decode(new FixOrderMessageDecoder());
+        Frame fill = new Frame().wrap(cancel.buffer(), frameOffset + Frame.readLength(cancel.buffer(), frameOffset));
+        if (cancel.subtype() == ExecTypeValues.Trade) {
+            addFillId(FIX44Tags.ExecID, fill);
+            return;
+        }
         if (cancel.symbolSequence() == 0) {
-            ExecIds.addField(writer, FIX44Tags.ExecID, fill);
+            addFillId(FIX44Tags.ExecID, fill);
             writer.appendString("-H");
         } else {
             ExecIds.addField(writer, FIX44Tags.ExecID, cancel);
         }
-        ExecIds.addField(writer, FIX44Tags.ExecRefID, fill);
+        addFillId(FIX44Tags.ExecRefID, fill);
+    }
+
+    private void addFillId(int tag, Frame fill) {
+        ExecIds.addField(writer, tag, fill.decode(new FixOrderMessageDecoder()));
+        int reinstatementCount = fill.getBuffer().getInt(fill.getOffset() + fill.getLength());
+        if (reinstatementCount > 0) {
+            writer.appendString("-R").appendInteger(reinstatementCount);
+        }
     }
 
     private void addOrder(FixOrderDecoder order) {

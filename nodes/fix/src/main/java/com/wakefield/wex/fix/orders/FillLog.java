@@ -7,6 +7,8 @@ import com.wakefield.wex.protocol.codec.ReportType;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
@@ -18,13 +20,19 @@ import org.agrona.collections.Long2ObjectHashMap;
  * break is a fill with a negative quantity.
  */
 public final class FillLog {
+    public static final long NO_MESSAGE = -1;
+
     private static final int ENTRY_LENGTH = 4;
 
     private final Arena arena;
     private final long hashSeed;
     private final Long2ObjectHashMap<PagedLongArray> entriesByStream = new Long2ObjectHashMap<>();
+    private final Map<Long, Integer> reinstatementCountsByIndex = new TreeMap<>();
 
-    /** One stored fill. {@code messageIndex} locates its ExecutionReport in the session's message store. */
+    /**
+     * One stored fill. {@code messageIndex} locates its ExecutionReport in the session's message store. For a break it
+     * is that of the broken fill, or {@link #NO_MESSAGE}.
+     */
     public record Fill(long reportSequence, long messageIndex, long firstOrderId, int quantity, int price) {
         public long getNotional() {
             return (long) quantity * price;
@@ -63,6 +71,15 @@ public final class FillLog {
         entries.truncate(start + ENTRY_LENGTH);
     }
 
+    /** Records that a recovery has voided a break of the fill at {@code messageIndex}. */
+    public void addReinstatement(long messageIndex) {
+        reinstatementCountsByIndex.merge(messageIndex, 1, Integer::sum);
+    }
+
+    public int getReinstatementCount(long messageIndex) {
+        return reinstatementCountsByIndex.getOrDefault(messageIndex, 0);
+    }
+
     /** Removes all fills. A reset under {@code FixFormat.V2} reuses the indexes of the stored messages. */
     public void clear() {
         entriesByStream.values().forEach(PagedLongArray::clear);
@@ -74,11 +91,19 @@ public final class FillLog {
             output.writeLong(streamKey);
             getEntries(streamKey).writeTo(output);
         }
+        output.writeInt(reinstatementCountsByIndex.size());
+        for (Map.Entry<Long, Integer> entry : reinstatementCountsByIndex.entrySet()) {
+            output.writeLong(entry.getKey());
+            output.writeInt(entry.getValue());
+        }
     }
 
     public void readFrom(DataInput input) throws IOException {
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             getEntries(input.readLong()).readFrom(input);
+        }
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            reinstatementCountsByIndex.put(input.readLong(), input.readInt());
         }
     }
 

@@ -79,7 +79,7 @@ public final class FixDirectory {
         return (int) partitionsBySymbol.get(symbol);
     }
 
-    Collection<Account> getAccounts() {
+    public Collection<Account> getAccounts() {
         return accountsByUsername.values();
     }
 

@@ -52,7 +52,9 @@ final class PartitionRestarts {
         StreamHistory history = StreamHistory.decodePayload(segments, stream);
         List<Segment> restarts = history.listRestarts();
         boolean isComplete = history.size() < StreamHistory.MAX_ENCODED_COUNT;
-        if (isComplete || firstRestarts.get(stream.session(), stream.partition()) < 0) {
+        if (stream.firstRestartSequence() > 0) {
+            firstRestarts.set(stream.session(), stream.partition(), stream.firstRestartSequence() - 1);
+        } else if (isComplete || firstRestarts.get(stream.session(), stream.partition()) < 0) {
             long lastSequence =
                     restarts.isEmpty() ? NO_RESTART : restarts.get(0).previousSequence();
             firstRestarts.set(stream.session(), stream.partition(), lastSequence);

@@ -16,6 +16,7 @@ import com.wakefield.wex.fix.store.EventIndex;
 import com.wakefield.wex.fix.store.MessageStore;
 import com.wakefield.wex.fix.store.Routes;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
@@ -29,6 +30,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.MutableBoolean;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state of one FIX session. Only {@link FixState} changes it. */
@@ -154,6 +156,17 @@ public final class SessionState {
     /** Returns the wall clock time at which the grace period started, or 0 if it has not since the newest Logon. */
     public long getGracePeriodStartNs() {
         return gracePeriodStartNs;
+    }
+
+    /** Returns false while this trading session may have orders that its void reports have closed. */
+    public boolean hasFinishedRecovery(int recoveryNumber, int partitionCount) {
+        MutableBoolean hasOwnCancel = new MutableBoolean();
+        pendingRequests.forEach(pending ->
+                hasOwnCancel.value |= pending.request().action() == Action.MASS_CANCEL && pending.msgType() == 0);
+        return !hasOwnCancel.value
+                && IntStream.range(0, partitionCount)
+                        .mapToLong(partition -> streamPositions.get(getSession(), partition))
+                        .noneMatch(sequence -> sequence > 0 && Recoveries.getRecoveryNumber(sequence) < recoveryNumber);
     }
 
     public boolean hasExceededMemoryShare() {

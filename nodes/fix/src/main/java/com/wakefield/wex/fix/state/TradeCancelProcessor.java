@@ -6,6 +6,7 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.wakefield.wex.fix.message.FixFormat;
 import com.wakefield.wex.fix.message.SessionMessages;
+import com.wakefield.wex.fix.orders.FillLog;
 import com.wakefield.wex.fix.orders.FillLog.Fill;
 import com.wakefield.wex.fix.orders.Order;
 import com.wakefield.wex.fix.orders.OrderTable;
@@ -71,15 +72,14 @@ final class TradeCancelProcessor {
             totals.quantity -= fill.quantity();
             totals.notional -= fill.getNotional();
             if (fill.quantity() < 0) {
-                // The News says that this break is void.
-                removeBrokenShares(orders, fill.firstOrderId(), fill.quantity(), fill.price());
+                undoBreak(session, fill, notice, totals);
                 continue;
             }
             Order order = orders.findByFirstOrderId(fill.firstOrderId());
             if (order != null) {
                 subtractFill(orders, order, fill);
             }
-            long index = sendCancel(session, fill, notice, totals, 0);
+            long index = sendMessage(session, fill, notice, totals, 0);
             session.events.addTradeCancel(index, fill.reportSequence());
         }
     }
@@ -100,14 +100,14 @@ final class TradeCancelProcessor {
         totals.notional -= (long) report.quantity() * report.price();
         // A sequence reset under FixFormat.V2 has discarded the stored fill.
         long index = fill.isPresent()
-                ? sendCancel(session, fill.get(), report, totals, encodedPartition)
+                ? sendMessage(session, fill.get(), report, totals, encodedPartition)
                 : outbox.sendReport(
                         session,
                         SessionMessages.createMessage(
                                 FIX44MsgTypes.News,
                                 "the trade with SecondaryExecID " + report.matchId() + " is broken"),
                         true);
-        session.fills.addFill(report, index);
+        session.fills.addFill(report, fill.map(Fill::messageIndex).orElse(FillLog.NO_MESSAGE));
         return index;
     }
 
@@ -129,10 +129,38 @@ final class TradeCancelProcessor {
         }
     }
 
-    private long sendCancel(SessionState session, Fill fill, ReportDecoder cause, Totals totals, int encodedPartition) {
+    /**
+     * FIX cannot cancel an ExecType H, so the fill is sent again. Before {@link FixFormat#V6}, only the News says so.
+     */
+    private void undoBreak(SessionState session, Fill voidBreak, ReportDecoder notice, Totals totals) {
+        OrderTable orders = session.getOrders(notice.session());
+        removeBrokenShares(orders, voidBreak.firstOrderId(), voidBreak.quantity(), voidBreak.price());
+        if (state.getFormat().isBefore(FixFormat.V6) || voidBreak.messageIndex() == FillLog.NO_MESSAGE) {
+            return;
+        }
+        Order order = orders.findByFirstOrderId(voidBreak.firstOrderId());
+        if (order != null
+                && !order.isOpen()
+                && order.read().filledQuantity() >= order.read().quantity()) {
+            order.update().status((byte) OrdStatusValues.Filled);
+        }
+        session.fills.addReinstatement(voidBreak.messageIndex());
+        session.events.addTradeCancel(sendMessage(session, voidBreak, notice, totals, 0), voidBreak.reportSequence());
+    }
+
+    /** Sends ExecType H for a fill, and F for a break. */
+    private long sendMessage(
+            SessionState session, Fill fill, ReportDecoder cause, Totals totals, int encodedPartition) {
         FixTradeCancelMessageEncoder message = new FixTradeCancelMessageEncoder();
-        UnsafeBuffer buffer = Frame.allocate(message);
-        message.fillIndex(fill.messageIndex())
+        int version = FixTradeCancelMessageEncoder.reinstatesSinceVersion()
+                - (state.getFormat().isBefore(FixFormat.V6) ? 1 : 0);
+        UnsafeBuffer buffer = Frame.encodeForVersion(
+                message,
+                version,
+                fields -> fields.reinstatementCount(session.fills.getReinstatementCount(fill.messageIndex()))
+                        .reinstates((short) (fill.quantity() < 0 ? 1 : 0)));
+        message.wrap(buffer, Frame.HEADER_LENGTH)
+                .fillIndex(fill.messageIndex())
                 .transactNs(cause.timestampNs())
                 .reason(cause.reasonRaw())
                 .execSequence(cause.reportSequence())

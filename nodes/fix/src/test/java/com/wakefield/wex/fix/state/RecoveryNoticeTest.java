@@ -170,6 +170,25 @@ class RecoveryNoticeTest {
     }
 
     @Test
+    void shouldSendAFillAgainWhoseBreakIsVoidAndReferToThatInALaterBreak() throws IOException {
+        createSessions();
+        applyReport(TRADER, 1, ReportType.ACCEPTED, 100, 100);
+        for (int session : List.of(TRADER, DROP_COPY)) {
+            applyReport(session, 2, ReportType.FILLED, 100, 0);
+            applyReport(session, 3, ReportType.BROKEN, 100, 0);
+        }
+
+        for (int session : List.of(TRADER, DROP_COPY)) {
+            applyReport(session, 1_003, ReportType.NOTICE, 0, 0);
+            assertThat(formatLastMessage(session)).contains("|17=1-0-2-R1|150=F|39=2|", "|151=0|14=100|", "|32=100|");
+        }
+
+        shard.restoreSnapshot(shard.writeSnapshot());
+        applyReport(TRADER, 1_004, ReportType.BROKEN, 100, 0);
+        assertThat(formatLastMessage(TRADER)).contains("|17=1-0-1004|19=1-0-2-R1|150=H|39=4|", "|14=0|");
+    }
+
+    @Test
     void shouldNotCallAnOrderFilledThatLacksBrokenShares() {
         createSessions();
         applyReport(TRADER, 1, ReportType.ACCEPTED, 100, 100);

@@ -13,12 +13,14 @@ import com.wakefield.wex.fix.FixText;
 import com.wakefield.wex.fix.TestExchange;
 import com.wakefield.wex.fix.TestInitiator;
 import com.wakefield.wex.fix.inquiry.MessageSearch;
+import com.wakefield.wex.partition.PartitionState;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
 import com.wakefield.wex.protocol.control.ControlInputs;
 import com.wakefield.wex.replication.consensus.Replica;
+import com.wakefield.wex.replication.consensus.ReplicatedNode;
 import com.wakefield.wex.replication.recovery.JournalSummary;
 import com.wakefield.wex.replication.segment.SegmentFiles;
 import java.util.ArrayList;
@@ -118,6 +120,32 @@ class VoidFillTest {
         seller.expectSilence();
         buyer.enterOrder("11=D|38=200|44=11");
         List.of("150=F|11=C", "150=F|11=B").forEach(seller::expectMessage);
+    }
+
+    @Test
+    void shouldNotReportARecoveryAsFinishedBeforeTheKeptOrdersAreCanceled() {
+        buyer.enterOrder("11=A");
+        long keptPosition = readJournalEnd();
+        buyer.send("35=F|11=void|41=A");
+        buyer.expectMessage("150=4");
+        int recoveryNumber = exchange.getConfig().getFirstRecoveryNumber() + 1;
+        FixGatewayNode primary = (FixGatewayNode) exchange.getNode(exchange.getFixPrimary());
+        assertThat(primary.hasFinishedRecovery(recoveryNumber)).isFalse();
+
+        List<NodeConfig> otherReplicas = exchange.getConfig().getReplicas(1);
+        long otherPosition = JournalSummary.read(exchange.getDisk(otherReplicas.get(0)), TestExchange.LOG_SIZES)
+                .getIntactPosition();
+        exchange.recoverReplicaSet(otherReplicas, otherPosition, ControlInputs.encodeRecovery(recoveryNumber, true));
+        exchange.recoverReplicaSet(replicas, keptPosition, ControlInputs.encodeRecovery(recoveryNumber, true));
+        exchange.waitUntil(() -> primary.hasFinishedRecovery(recoveryNumber));
+
+        assertThat(replicas)
+                .anyMatch(replica -> ((PartitionState) ((ReplicatedNode) exchange.getNode(replica))
+                                        .getReplica()
+                                        .getStateMachine())
+                                .getEngine()
+                                .getOpenOrderCount(exchange.getAccount("fix-1").session())
+                        == 0);
     }
 
     @Test

@@ -9,7 +9,6 @@ import com.wakefield.wex.gateway.routing.ReplicaLink;
 import com.wakefield.wex.gateway.routing.ReplicaLinks;
 import com.wakefield.wex.gateway.routing.ReportRouter;
 import com.wakefield.wex.gateway.routing.ReportSourceSelector;
-import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.codec.LinkAckDecoder;
 import com.wakefield.wex.protocol.codec.LoginRenewalInputEncoder;
@@ -154,7 +153,7 @@ public final class PartitionClient implements ReplicaLink.Listener, PrimaryLocat
 
     @Override
     public void onSessionInUse(SessionInUseDecoder refusal) {
-        logins.onSessionInUse(refusal.loginToken(), Booleans.decode(refusal.isCertain()));
+        logins.onSessionInUse(refusal);
     }
 
     @Override

@@ -4,6 +4,7 @@ import com.wakefield.wex.gateway.routing.PrimaryLocator;
 import com.wakefield.wex.gateway.routing.ReplicaLink;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.codec.LoginPresenceEncoder;
+import com.wakefield.wex.protocol.codec.SessionInUseDecoder;
 import com.wakefield.wex.transport.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -12,9 +13,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** What a gateway tells one partition's primary about its logins. */
 public final class PartitionLogins {
-    /** Receives the primary's refusal of a login that must not displace another. */
+    /** Receives the primary's refusal of a login that would displace another. */
     public interface SessionInUseListener {
-        void onSessionInUse(boolean isCertain);
+        void onSessionInUse(SessionInUseDecoder refusal);
     }
 
     private final PrimaryLocator locator;
@@ -64,11 +65,11 @@ public final class PartitionLogins {
         deferredInputs.addRefusal(login, orderId);
     }
 
-    void onSessionInUse(long loginToken, boolean isCertain) {
+    void onSessionInUse(SessionInUseDecoder refusal) {
         connectedLogins.entrySet().stream()
-                .filter(entry -> entry.getKey().token() == loginToken)
+                .filter(entry -> entry.getKey().token() == refusal.loginToken())
                 .findAny()
-                .ifPresent(entry -> entry.getValue().onSessionInUse(isCertain));
+                .ifPresent(entry -> entry.getValue().onSessionInUse(refusal));
     }
 
     void onPrimaryLinkOpen() {

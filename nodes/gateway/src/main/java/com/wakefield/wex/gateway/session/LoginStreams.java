@@ -164,7 +164,11 @@ final class LoginStreams {
             member.getConnection()
                     .append(new StreamSegmentsEncoder(), new UnsafeBuffer(segments), 0, segments.length)
                     .session(session)
-                    .partition(partition);
+                    .partition(partition)
+                    .firstRestartSequence(history.listRestarts().stream()
+                            .mapToLong(restart -> restart.previousSequence() + 1)
+                            .findFirst()
+                            .orElse(0));
         }
     }
 

@@ -10,6 +10,7 @@ import com.wakefield.wex.gateway.reports.ReportStream;
 import com.wakefield.wex.gateway.reports.RequestMeter.LoginMeter;
 import com.wakefield.wex.gateway.reports.SentReports;
 import com.wakefield.wex.gateway.routing.Directory;
+import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.LoginFlags;
 import com.wakefield.wex.protocol.PartitionLists;
 import com.wakefield.wex.protocol.codec.FixPartitionMassCancelDecoder;
@@ -20,6 +21,7 @@ import com.wakefield.wex.protocol.codec.LoginRejectReason;
 import com.wakefield.wex.protocol.codec.MoveSessionEncoder;
 import com.wakefield.wex.protocol.codec.OrderRequestDecoder;
 import com.wakefield.wex.protocol.codec.ReplayStart;
+import com.wakefield.wex.protocol.codec.SessionInUseDecoder;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
@@ -56,6 +58,7 @@ public final class MemberLogin {
     private final int gracePeriodMs;
     private final long highestSentOrderId;
     private final boolean predatesConfirmations;
+    private final boolean predatesClientIds;
     private final short flags;
     private final ReplayStart replayStart;
     private final long startNs;
@@ -79,6 +82,7 @@ public final class MemberLogin {
     private Phase phase = Phase.CHECKING_POSITIONS;
     private long phaseDeadlineNs;
     private long requestCount;
+    private int higherLoginNumber;
 
     MemberLogin(
             EventLoop loop,
@@ -99,6 +103,7 @@ public final class MemberLogin {
         this.gracePeriodMs = gracePeriodMs;
         this.highestSentOrderId = login.highestSentOrderId();
         this.predatesConfirmations = login.actingVersion() < LoginDecoder.highestSentOrderIdSinceVersion();
+        this.predatesClientIds = login.actingVersion() < LoginDecoder.clientIdSinceVersion();
         this.flags = login.loginFlags();
         this.replayStart = login.replayStart();
         this.startNs = loop.getNowNs();
@@ -203,7 +208,7 @@ public final class MemberLogin {
             boolean isConfirmed = routes[partition.getIndex()].isConfirmed();
             partition.getLogins().closeLogin(id, isConfirmed);
             if (!isConfirmed && isTrading && predatesConfirmations && isAccepted() && !member.isRejected()) {
-                partition.getLogins().submitClosedLogin(encodeInput(partition));
+                partition.getLogins().submitClosedLogin(encodeInput(partition, 0));
             }
         }
         streams.close();
@@ -212,12 +217,12 @@ public final class MemberLogin {
     private void addPartition(PartitionClient partition, int memberSessionCount) {
         int index = partition.getIndex();
         routes[index] = new SessionRoute(loop, partition, output, id, !predatesConfirmations, memberSessionCount);
-        partition.getLogins().addConnectedLogin(id, this::onSessionInUse);
+        partition.getLogins().addConnectedLogin(id, refusal -> onSessionInUse(partition, refusal));
         inUseProbes[index] = new LoginProbe(partition, id, LoginFlags.REJECT_IF_IN_USE);
         effectProbes[index] = new LoginProbe(partition, id, LoginFlags.NONE);
         ReportStream ownStream = streams.addStream(
                 partition, output, id.session(), (stream, status) -> onOwnStatus(index, stream, status));
-        resumeChecks[index] = new ResumeCheck(partition, ownStream, member.getResumePositions(), id);
+        resumeChecks[index] = new ResumeCheck(partition, ownStream, member.getResumePositions(), id, predatesClientIds);
         if (!isTrading) {
             List<Integer> sessions = new ArrayList<>(member.getReadableSessions());
             sessions.addAll(member.getResumePositions().listRemovedSessions(index));
@@ -231,9 +236,15 @@ public final class MemberLogin {
     // A status with a lower login number comes from a replica that has not applied this login yet.
     private void onOwnStatus(int partition, ReportStream stream, SessionStatusDecoder status) {
         boolean isConfirmed = routes[partition].isConfirmed();
+        boolean isStale = status.loginToken() != id.token() && status.loginNumber() >= id.number();
+        // Once it knows the current number, such a client passes for the previous login's. So its positions come first.
+        boolean defersStaleNumber = isStale && predatesClientIds && phase == Phase.CHECKING_POSITIONS;
+        if (defersStaleNumber) {
+            higherLoginNumber = Math.max(higherLoginNumber, status.loginNumber());
+        }
         if (!isConfirmed && resumeChecks[partition].showsTakeover(status, id.clientId())) {
             member.reject(LoginRejectReason.SUPERSEDED, status.loginNumber());
-        } else if (status.loginToken() != id.token() && status.loginNumber() >= id.number()) {
+        } else if (isStale && !defersStaleNumber) {
             member.reject(
                     isConfirmed ? LoginRejectReason.SUPERSEDED : LoginRejectReason.STALE_LOGIN_NUMBER,
                     status.loginNumber());
@@ -247,8 +258,10 @@ public final class MemberLogin {
         advancePhase();
     }
 
-    private void onSessionInUse(boolean isCertain) {
-        if (isCertain) {
+    private void onSessionInUse(PartitionClient partition, SessionInUseDecoder refusal) {
+        if (refusal.currentLoginNumber() > 0) {
+            partition.getLogins().submitInput(id, encodeInput(partition, refusal.currentLoginNumber()));
+        } else if (Booleans.decode(refusal.isCertain())) {
             member.reject(LoginRejectReason.SESSION_IN_USE, 0);
         } else {
             disconnect("a new primary does not know yet whether the session is in use");
@@ -334,22 +347,27 @@ public final class MemberLogin {
             return;
         }
         if (phase == Phase.CHECKING_POSITIONS && isPhaseComplete(this::isChecked)) {
+            if (higherLoginNumber > 0) {
+                member.reject(LoginRejectReason.STALE_LOGIN_NUMBER, higherLoginNumber);
+                return;
+            }
             phase = Phase.AWAITING_CONFIRMATIONS;
             phaseDeadlineNs = loop.getNowNs() + Timeouts.DEFAULTS.settlingTimeNs();
-            partitions.forEach(partition -> partition.getLogins().submitInput(id, encodeInput(partition)));
+            partitions.forEach(partition -> partition.getLogins().submitInput(id, encodeInput(partition, 0)));
         }
         if (phase == Phase.AWAITING_CONFIRMATIONS && isPhaseComplete(index -> routes[index].isConfirmed())) {
             acceptLogin();
         }
     }
 
-    private UnsafeBuffer encodeInput(PartitionClient partition) {
+    private UnsafeBuffer encodeInput(PartitionClient partition, int displacedLoginNumber) {
         int index = partition.getIndex();
         ResumePositions positions = member.getResumePositions();
         int inputFlags = flags | resumeChecks[index].computeLoginFlags(replayStart);
         return id.encodeInput(input -> input.cancelOnDisconnectMs(gracePeriodMs)
-                .openingLoginNumber(positions.getOpeningLoginNumber(index))
+                .openingLoginNumber(resumeChecks[index].getOpeningLoginNumber())
                 .openingHistoryId(positions.getOpeningHistoryId(index))
+                .displacedLoginNumber(displacedLoginNumber)
                 .highestSentOrderId(highestSentOrderId)
                 .loginFlags((short) inputFlags));
     }

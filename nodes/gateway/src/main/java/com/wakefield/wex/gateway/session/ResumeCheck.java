@@ -21,18 +21,27 @@ final class ResumeCheck {
     private final ReportStream ownStream;
     private final ResumePositions positions;
     private final long loginToken;
-    private final int openingLoginNumber;
+    private final int loginNumber;
+    private final boolean predatesClientIds;
     private final LoginProbe probe;
 
     /** The streams whose positions are not known to be valid, the account's own first. */
     private final Set<ReportStream> uncheckedStreams = new LinkedHashSet<>();
 
+    private int openingLoginNumber;
     private boolean hasOwnStatus;
     private boolean isOwnStatusCurrent;
     private boolean isReportMissing;
     private boolean hasRequestedStatuses;
 
-    ResumeCheck(PartitionClient partition, ReportStream ownStream, ResumePositions positions, LoginId login) {
+    ResumeCheck(
+            PartitionClient partition,
+            ReportStream ownStream,
+            ResumePositions positions,
+            LoginId login,
+            boolean predatesClientIds) {
+        this.loginNumber = login.number();
+        this.predatesClientIds = predatesClientIds;
         this.positions = positions;
         this.loginToken = login.token();
         this.partition = partition;
@@ -55,6 +64,11 @@ final class ResumeCheck {
     /** Returns whether the replicas that have answered lack a report. */
     boolean isReportMissing() {
         return isReportMissing && !isValid();
+    }
+
+    /** Returns the client's last login that the partition has confirmed, or 0. */
+    int getOpeningLoginNumber() {
+        return openingLoginNumber;
     }
 
     boolean isValid() {
@@ -86,6 +100,10 @@ final class ResumeCheck {
      */
     boolean checkOwnStatus(SessionStatusDecoder status) {
         boolean isOwnLogin = status.loginToken() == loginToken;
+        if (predatesClientIds && !isOwnLogin && status.clientId() == 0 && positions.hasPosition(partition.getIndex())) {
+            // Such a client cannot name its previous login, but only a running one knows that login's number.
+            openingLoginNumber = loginNumber > status.loginNumber() ? status.loginNumber() : 0;
+        }
         long earlierEpoch = openingLoginNumber == status.loginNumber() ? status.loginEpoch() : status.resumeEpoch();
         positions.setLastLoginEpoch(partition.getIndex(), isOwnLogin ? status.previousLoginEpoch() : earlierEpoch);
         hasOwnStatus = true;

@@ -14,11 +14,19 @@ import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.config.cluster.SettingsTable;
 import com.wakefield.wex.gateway.GatewayNode;
+import com.wakefield.wex.gateway.PlainMember;
 import com.wakefield.wex.gateway.TestExchange;
 import com.wakefield.wex.gateway.TestMember;
+import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LoginFlags;
+import com.wakefield.wex.protocol.codec.LoginAcceptedDecoder;
+import com.wakefield.wex.protocol.codec.LoginEncoder;
+import com.wakefield.wex.protocol.codec.LoginRejectReason;
+import com.wakefield.wex.protocol.codec.LoginRejectedDecoder;
 import com.wakefield.wex.protocol.codec.ReplayStart;
+import com.wakefield.wex.protocol.codec.ResumeStreamEncoder;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.testsupport.RawConnection;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,6 +35,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A gateway compares the history of the report from which a stream resumes. */
@@ -81,6 +90,37 @@ class ResumeAfterRestoreTest {
     }
 
     @Test
+    void shouldNotGiveADiscardedTradeThatIsRestoredTheMatchIdOfItsReplacement() {
+        enterOrders(buyer, Side.BUY, 1, 1, 100);
+        TestMember seller = exchange.logIn(2);
+        exchange.runForMs(100);
+        List<NodeConfig> backups = exchange.getBackups(0);
+        List<NodeConfig> gateways = exchange.getConfig().getNodes(NodeKind.GATEWAY);
+        exchange.cutLinks(exchange.getPrimary(0), backups);
+        exchange.pauseNodes(backups);
+        seller.enter(1, ACME, Side.SELL, 40);
+        exchange.runForMs(5);
+        seller.getProcess().crash();
+        gateways.forEach(gateway -> exchange.getProcess(gateway).crash());
+
+        restoreReplicas(List.of(), () -> {
+            backups.forEach(backup -> exchange.getProcess(backup).resume());
+            exchange.runForMs(1_000);
+            exchange.getSimulation().getNetwork().heal();
+            gateways.forEach(exchange::start);
+            exchange.runForMs(2_000);
+            enterOrders(exchange.logIn(2), Side.SELL, 2, 2, 30);
+        });
+        exchange.runForMs(3_000);
+
+        assertThat(buyer.getReports())
+                .filteredOn(report -> report.type() == FILLED)
+                .extracting(TestMember.Received::matchId)
+                .hasSize(2)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
     void shouldTellANewProcessThatItsStoredReportIsVoid() {
         reuseReportNumbers(List.of(buyer), 1);
 
@@ -112,6 +152,37 @@ class ResumeAfterRestoreTest {
                 .as("the login from a lost report is rejected")
                 .isTrue();
         assertThat(nextRun.getTerminationCause()).contains("report that does not exist");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, true", "1, false"})
+    void shouldLetOnlyTheSameRunOfAVersion2ClientResumeAfterItSkippedReports(int nextLoginNumber, boolean isAccepted) {
+        reuseReportNumbers(List.of(buyer), 1);
+        buyer.getProcess().crash();
+        PlainMember program =
+                new PlainMember(exchange, 1, 0, 2, login -> login.loginNumber(9).replayStart(ReplayStart.LOGIN));
+        exchange.runForMs(100);
+        program.getConnection().close();
+
+        RawConnection connection = exchange.authenticate(1, 1);
+        connection.send(Frame.encodeForVersion(
+                        new ResumeStreamEncoder(),
+                        2,
+                        resume -> resume.session(1).lastReportSequence(2))
+                .byteArray());
+        connection.send(Frame.encodeForVersion(
+                        new LoginEncoder(),
+                        2,
+                        login -> login.tradingDay(TestExchange.TRADING_DAY)
+                                .loginNumber(nextLoginNumber)
+                                .replayStart(ReplayStart.LOGIN))
+                .byteArray());
+        exchange.runForMs(3_000);
+
+        assertThat(connection.getMessages(LoginAcceptedDecoder::new)).hasSize(isAccepted ? 1 : 0);
+        assertThat(connection.getMessages(LoginRejectedDecoder::new))
+                .extracting(LoginRejectedDecoder::reason)
+                .isEqualTo(isAccepted ? List.of() : List.of(LoginRejectReason.INVALID_RESUME_POSITION));
     }
 
     @Test

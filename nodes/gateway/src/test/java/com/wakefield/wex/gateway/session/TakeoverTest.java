@@ -2,6 +2,7 @@ package com.wakefield.wex.gateway.session;
 
 import static com.wakefield.wex.gateway.TestExchange.ACME;
 import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.cluster.NodeConfig;
@@ -123,6 +124,47 @@ class TakeoverTest {
         exchange.runForMs(5_000);
 
         assertThat(successor.getTerminationCause()).isEmpty();
+    }
+
+    @Test
+    void shouldNotUseUpTheNumberOfAClosedLoginThatIsResentToANewPrimary() {
+        List<NodeConfig> primaries = List.of(exchange.getPrimary(0), exchange.getPrimary(1));
+        List<NodeConfig> replicas = exchange.getConfig().getNodes(NodeKind.REPLICA);
+        exchange.pauseNodes(replicas);
+        new PlainMember(exchange, 1, 9, 0).getConnection().close();
+        exchange.runForMs(100);
+        primaries.forEach(primary -> exchange.getProcess(primary).crash());
+        replicas.stream()
+                .filter(replica -> !primaries.contains(replica))
+                .forEach(backup -> exchange.getProcess(backup).resume());
+        exchange.runForMs(3_000);
+
+        new PlainMember(exchange, 1, 1, 0).enterOrder(TestExchange.ACME);
+    }
+
+    @Test
+    void shouldNotEndASuccessorForAClosedLoginThatIsDelayedOnItsLink() {
+        RawConnection firstRun = exchange.authenticate(1, 0);
+        exchange.getConfig()
+                .getNodes(NodeKind.REPLICA)
+                .forEach(replica -> exchange.getSimulation()
+                        .getNetwork()
+                        .getLink(exchange.getGateway(0).host(), replica.host())
+                        .setFixedDelayNs(MILLISECONDS.toNanos(40)));
+        firstRun.send(Frames.encode(
+                new LoginEncoder(),
+                login -> login.tradingDay(TestExchange.TRADING_DAY)
+                        .loginNumber(9)
+                        .clientId(7)));
+        exchange.runForMs(2);
+        firstRun.close();
+        TestMember successor = exchange.logIn(1, 1);
+
+        exchange.getSimulation().getNetwork().heal();
+        exchange.runForMs(5_000);
+
+        assertThat(successor.getTerminationCause()).isEmpty();
+        assertThat(successor.getSession().isCaughtUp()).isTrue();
     }
 
     @Test

@@ -33,6 +33,7 @@ import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.SessionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.ShortSaleRestrictionInputDecoder;
+import com.wakefield.wex.protocol.codec.SkipIdsInputDecoder;
 import com.wakefield.wex.protocol.codec.StartDayInputDecoder;
 import com.wakefield.wex.protocol.codec.SymbolRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.TimerInputDecoder;
@@ -127,6 +128,7 @@ final class ReferenceMarket {
         });
         addHandler(new DelistInputDecoder(), this::delistSymbol);
         addHandler(new HistoryInputDecoder(), unused -> reporter.startIdRange(tradingDay));
+        addHandler(new SkipIdsInputDecoder(), skip -> reporter.skipIds(tradingDay, skip.count()));
         addHandler(new LoginRenewalInputDecoder(), unused -> {});
         addHandler(
                 new RecoveryInputDecoder(),

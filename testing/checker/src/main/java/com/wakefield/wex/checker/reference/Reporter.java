@@ -101,6 +101,16 @@ final class Reporter {
         matchCount = Math.max(matchCount, ordinal);
     }
 
+    void skipIds(int tradingDay, long count) {
+        long limit = MarketRules.computeIdRangeStart(tradingDay, timestampNs);
+        if (exchangeOrderCount < limit) {
+            exchangeOrderCount = Math.min(exchangeOrderCount + count, limit);
+        }
+        if (matchCount < limit) {
+            matchCount = Math.min(matchCount + count, limit);
+        }
+    }
+
     long assignExchangeOrderId() {
         return MarketRules.composeExchangeId(partition, ++exchangeOrderCount);
     }

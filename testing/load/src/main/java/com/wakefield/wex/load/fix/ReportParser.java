@@ -58,7 +58,8 @@ final class ReportParser {
                 msgType == FIX44MsgTypes.ExecutionReport ? fields.getChar(FIX44Tags.ExecType) : ExecTypeValues.Rejected;
         short reasonCode = (short) getOptionalNumber(fields, WexTags.REASON_CODE);
         if (execType == ExecTypeValues.OrderStatus
-                || (execType == ExecTypeValues.TradeCancel && !fields.hasField(WexTags.SYMBOL_SEQUENCE))
+                || ((execType == ExecTypeValues.TradeCancel || execType == ExecTypeValues.Trade)
+                        && !fields.hasField(WexTags.SYMBOL_SEQUENCE))
                 || reasonCode == FixReason.DUPLICATE_CL_ORD_ID.getCode()) {
             return null;
         }
