@@ -38,6 +38,7 @@ Each command reserves a revision at its own site, then one at the other, and com
 or it finds the commit accepted and stops. A reservation writes nothing, so this adds four round trips and no sync.
 
 An accepted commit that no replica has stored is dropped by the next attempt, unlike other proposals. Finishing it could replace a site that has traded since.
+The other site cannot drop it: the command may only be paused, and a node stores a commit without a vote. So a switch back is refused until that promotion is repeated. One seed of `PromotionCampaignTest` expected otherwise, and the scenario now states this rule.
 
 ## The wait for the old site
 

@@ -133,7 +133,7 @@ test=gateway.session.ResumeAfterRestoreTest#shouldAcceptOnlyANumberFromAConnecti
   'findOrAddRecord(session).setLoginEpoch(epoch);' ''
 test=gateway.session.ResumeAfterRestoreTest#shouldTellAMemberThatItsFillIsVoidAndNotReuseItsMatchId \
   define_mutation keep-the-id-range-at-a-cold-start MarketState \
-  'MarketRules.computeIdRangeStart(tradingDay, timestampNs)' '0'
+  'ordinal = MarketRules.computeIdRangeStart(tradingDay, timestampNs)' 'ordinal = 0'
 define_mutation record-no-segment-at-a-failover StreamHistories \
   'record.history.getLast().epoch() != epoch' 'false'
 

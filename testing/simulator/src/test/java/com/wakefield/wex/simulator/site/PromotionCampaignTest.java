@@ -258,14 +258,22 @@ class PromotionCampaignTest extends PromotionTestBase {
         }
     }
 
-    /** With every node running, either site must be promotable without the flag, unless data is gone. */
+    /**
+     * With every node running, either site must be promotable without the flag, unless data is gone. Only a site that
+     * has accepted its commit may exclude the other.
+     */
     private void finishRound() {
         repairSites();
         runFor(3_000);
         boolean needsFlag =
                 hasLostQuorum && scenario.getOtherSite().getVersion().getSiteRole() != Role.ACTIVE;
         if (needsFlag || !listActiveRoles().contains(Role.ACTIVE)) {
-            assertThat(attemptPromotion(chooseSite(), needsFlag, false)).isTrue();
+            SimulatedSite site = chooseSite();
+            SimulatedSite rival = sites.get(1 - sites.indexOf(site));
+            boolean mustFinishRival = !needsFlag && rival.getNodes().stream().anyMatch(SiteNode::hasAcceptedActivation);
+            assertThat(attemptPromotion(site, needsFlag, false)
+                            || (mustFinishRival && attemptPromotion(rival, false, false)))
+                    .isTrue();
         }
         if (scenario.getOtherSite().getVersion().getSiteRole() == Role.ACTIVE) {
             scenario.swapSites();

@@ -65,6 +65,21 @@ class PromotionLossTest extends PromotionTestBase {
     }
 
     @Test
+    void shouldRefuseToSwitchBackWhileTheOtherSiteCanStillStoreItsCommit() {
+        runOnSmallSites(71, () -> {
+            interruptPromotion(
+                    false, () -> scenario.getOtherSite().getNodes().stream().anyMatch(SiteNode::hasAcceptedActivation));
+
+            assertThatThrownBy(() -> runPromotion(scenario.getActiveSite(), false, false, step -> {}))
+                    .hasMessageContaining("is in its last step, so finish that one");
+            runPromotion(false);
+
+            scenario.resumeAtOtherSite();
+            assertNoLoss();
+        });
+    }
+
+    @Test
     void shouldResumeTheStandbyWhenAnInterruptedPromotionIsAbandonedAfterTheOldSiteHasReturned() {
         runOnSmallSites(68, () -> {
             SimulatedSite oldSite = scenario.getActiveSite();

@@ -96,6 +96,16 @@ final class SiteNode extends SupervisedProcess implements SiteMonitor.ConfigHold
         listenErrors = errors;
     }
 
+    /** Returns whether the node has accepted the commit of a promotion, and has not stored it. */
+    boolean hasAcceptedActivation() {
+        return proposalStore
+                .readProposal()
+                .flatMap(SiteFile::find)
+                .filter(siteFile -> siteFile.role() == SiteFile.Role.ACTIVE
+                        && siteFile.generation() > version.site().orElseThrow().generation())
+                .isPresent();
+    }
+
     /** Returns whether the node runs in {@code role}. It may have stored another one already. */
     boolean runsAs(SiteFile.Role role) {
         return child != null && child.node != null && child.role == role;

@@ -49,8 +49,8 @@ class AdminCommandsIT extends SystemTestBase {
     void shouldCompleteACommandThatAPartitionMissedAndExportTheTradesAtTheClose() {
         runAdmin("set-collar ZETA --percent 5");
         startWex("order enter --dir D buy 100 ZETA 11").expectFailure("price-collar");
-        runWex("order enter --dir D buy 100 ZETA 10.25");
-        runWex("order enter --dir D --session 2 sell 30 ZETA 10");
+        long buyId = parseOrderId(runWex("order enter --dir D buy 100 ZETA 10.25"));
+        long sellId = parseOrderId(runWex("order enter --dir D --session 2 sell 30 ZETA 10"));
         killNodes(findNodes(hasField("partition", 1)));
 
         startWex("admin halt --market --dir desk --timeout 5").expectFailure("[0] answered, but [1] did not");
@@ -61,8 +61,8 @@ class AdminCommandsIT extends SystemTestBase {
 
         startWex("admin next-day 2999-01-01 --dir desk").expectFailure("is not closed");
         assertThat(TextFiles.read(Path.of(runAdmin("close").strip())))
-                .matches(
-                        "time,match_id,.*\n.*Z,\\d+,ZETA,\\d+,10.25,30,sell,member-1,1,2,\\d+,member-2,2,1,\\d+,{8}\n");
+                .matches("time,match_id,.*\n.*Z,\\d+,ZETA,\\d+,10.25,30,sell,member-1,1," + buyId + ",\\d+,member-2,2,"
+                        + sellId + ",\\d+,{8}\n");
         assertThat(runWex("order reports --dir D")).containsPattern("canceled .*quantity=70 .* reason=market-closed");
     }
 
