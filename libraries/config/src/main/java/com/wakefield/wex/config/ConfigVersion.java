@@ -2,6 +2,7 @@ package com.wakefield.wex.config;
 
 import com.wakefield.wex.config.accounts.OperatorsFile;
 import com.wakefield.wex.config.market.EndedDaysFile;
+import com.wakefield.wex.config.market.LostHistories;
 import com.wakefield.wex.transport.Credentials;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,6 +24,8 @@ public record ConfigVersion(
     /** Takes the accounts' passwords and the operators from {@code secretsPath} instead. */
     static ConfigVersion read(ClusterDirectory directory, Path filesPath, Path secretsPath) {
         ConfigFiles files = ConfigFiles.read(filesPath);
+        // Refuses an invalid edit before a node parses it.
+        LostHistories.read(filesPath.resolve(LostHistories.FILE_NAME));
         return new ConfigVersion(
                 files,
                 directory,
