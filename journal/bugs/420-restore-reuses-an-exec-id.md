@@ -20,7 +20,8 @@ theirs, and would skip that News, so each Logon repeats it until it is confirmed
 
 An upgraded journal's streams have one more segment, because its first history is a restart and a new day's is not.
 
-A member's `StreamHistory` has only the newest 64 segments, so `StreamSegments` also names the first restart. Without that, a shard that first read a stream later omitted the suffix.
+A member's `StreamHistory` has only the newest 64 segments, so a gateway names an older first restart in a `FixFirstRestart`. Without that, a shard that first read a stream later omitted the suffix.
+A new field in `StreamSegments` was tried first, but the released library took it for a part of the payload.
 
 **Limit.** The void fills get no ExecType H. They are on no disk, and a Logon names none of them, so nothing could fill in its fields.
 

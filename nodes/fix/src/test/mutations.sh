@@ -4,6 +4,15 @@
 test=fix.FailoverTest#shouldMassCancelBeforeTheReplayOfAShardWithAnEarlierClock \
   define_mutation send-a-fix-mass-cancel-without-its-login NativeLink \
   '.firstLoginNumber(firstLoginNumber)' '.firstLoginNumber(0)'
+test=fix.PartitionRollbackTest#shouldEndAnExecIdWithItsTimeAlthoughTheRestartPrecedesTheNewestSegments \
+  define_mutation ignore-an-old-first-restart FixState \
+  'session.restarts.onFirstRestart(payload.decode(new FixFirstRestartDecoder()));' ''
+test=fix.state.RecoveryNoticeTest#shouldSendAFillAgainWhoseBreakIsVoidAndReferToThatInALaterBreak \
+  define_mutation keep-a-void-break TradeCancelProcessor \
+  'voidBreak.messageIndex() == FillLog.NO_MESSAGE' 'true'
+test=fix.state.VoidFillTest#shouldNotReportARecoveryAsFinishedBeforeTheKeptOrdersAreCanceled \
+  define_mutation finish-a-recovery-before-its-cancels SessionState \
+  'return !hasOwnCancel.value' 'return true'
 
 # Overload
 test=fix.session.SaturatedShardTest#shouldSpreadTheReadsOfABurstOverSeveralIterations \

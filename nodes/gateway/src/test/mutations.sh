@@ -11,6 +11,9 @@ define_mutation skip-missed-reports ReportStream \
   'reportSequence == nextSequence' 'reportSequence >= nextSequence'
 
 # Logins
+test=gateway.session.ResumeAfterRestoreTest#shouldLetOnlyTheSameRunOfAVersion2ClientResumeAfterItSkippedReports \
+  define_mutation reject-a-running-client-of-version-2 ResumeCheck \
+  'loginNumber > status.loginNumber()' 'false'
 test=gateway.forwarding.GatewayRefusalTest#shouldNotAcceptARefusedIdOnANewConnection \
   define_mutation drop-the-highest-sent-id-of-a-login MemberLogin \
   '.highestSentOrderId(highestSentOrderId)' '.highestSentOrderId(0)'

@@ -83,7 +83,7 @@
     <field name="session" id="1" type="int32" description="The receiver, which may be a drop copy."/>
   </sbe:message>
 
-  <sbe:message name="FixSegmentsInput" id="221" sinceVersion="4" description="The payload is a StreamSegments frame.">
+  <sbe:message name="FixSegmentsInput" id="221" sinceVersion="4" description="The payload is a StreamSegments or FixFirstRestart frame.">
     <field name="session" id="1" type="int32" description="The receiver, which may be a drop copy."/>
   </sbe:message>
 
@@ -130,6 +130,13 @@
   <sbe:message name="FixReachability" id="216" sinceVersion="3" description="To an order gateway, which answers in kind.">
     <field name="tradingDay" id="1" type="int32"/>
     <field name="partitionCount" id="2" type="uint16" description="In the answer: those that the gateway can serve."/>
+  </sbe:message>
+
+  <sbe:message name="FixFirstRestart" id="222" sinceVersion="5"
+    description="From an order gateway, before a StreamSegments that may lack the partition's first restart.">
+    <field name="previousSequence" id="1" type="int64" description="The stream's last report before that restart."/>
+    <field name="session" id="2" type="int32"/>
+    <field name="partition" id="3" type="uint16"/>
   </sbe:message>
 
   <sbe:message name="FixSymbolRoute" id="217" sinceVersion="3"

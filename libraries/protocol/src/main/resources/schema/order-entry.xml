@@ -88,8 +88,6 @@
     description="The payload is a StreamHistory. A member returns the last one after the stream's ResumeStream.">
     <field name="session" id="1" type="int32"/>
     <field name="partition" id="2" type="uint16"/>
-    <field name="firstRestartSequence" id="3" type="OptionalInt64" sinceVersion="5"
-      description="For a FIX shard: one above the last report before the partition's first restart, or 0."/>
   </sbe:message>
 
   <sbe:message name="Login" id="11">

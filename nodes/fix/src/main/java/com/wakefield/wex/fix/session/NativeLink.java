@@ -16,6 +16,7 @@ import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.codec.DisconnectReason;
+import com.wakefield.wex.protocol.codec.FixFirstRestartDecoder;
 import com.wakefield.wex.protocol.codec.FixPartitionMassCancelEncoder;
 import com.wakefield.wex.protocol.codec.FixSymbolRouteDecoder;
 import com.wakefield.wex.protocol.codec.GatewayOfferDecoder;
@@ -294,7 +295,8 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
                 replayEndsByPartition[stream.partition()] = stream.lastReportSequence();
                 advanceReplay(stream.partition(), stream.nextReportSequence() - 1);
             }
-            case StreamSegmentsDecoder.TEMPLATE_ID -> server.getInputs().appendSegments(account.session(), frame);
+            case StreamSegmentsDecoder.TEMPLATE_ID, FixFirstRestartDecoder.TEMPLATE_ID ->
+                server.getInputs().appendSegments(account.session(), frame);
             case LinkProbeReplyDecoder.TEMPLATE_ID -> {
                 LinkProbeReplyDecoder reply = frame.decode(new LinkProbeReplyDecoder());
                 requireNonNull(prober).onReply(reply.timeNs(), reply.maxQueuedNs(), source.getArrivalNs());

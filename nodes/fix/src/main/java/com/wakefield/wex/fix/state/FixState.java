@@ -22,6 +22,7 @@ import com.wakefield.wex.protocol.codec.FixAliasInputDecoder;
 import com.wakefield.wex.protocol.codec.FixCaughtUpInputDecoder;
 import com.wakefield.wex.protocol.codec.FixConfirmationInputDecoder;
 import com.wakefield.wex.protocol.codec.FixDisconnectInputDecoder;
+import com.wakefield.wex.protocol.codec.FixFirstRestartDecoder;
 import com.wakefield.wex.protocol.codec.FixLinkInputDecoder;
 import com.wakefield.wex.protocol.codec.FixListStepInputDecoder;
 import com.wakefield.wex.protocol.codec.FixLogoffInputDecoder;
@@ -365,7 +366,11 @@ public final class FixState implements StateMachine {
         FixSegmentsInputDecoder segments = input.decode(new FixSegmentsInputDecoder());
         SessionState session = selectSession(segments.session());
         Frame payload = wrapPayload(input, segments);
-        session.restarts.onSegments(outbox, session, payload, session.replaceAnnouncedHistory(payload), restartNs);
+        if (payload.getType() == FixFirstRestartDecoder.TEMPLATE_ID) {
+            session.restarts.onFirstRestart(payload.decode(new FixFirstRestartDecoder()));
+        } else {
+            session.restarts.onSegments(outbox, session, payload, session.replaceAnnouncedHistory(payload), restartNs);
+        }
     }
 
     private Frame wrapPayload(Frame input, MessageDecoderFlyweight decoder) {

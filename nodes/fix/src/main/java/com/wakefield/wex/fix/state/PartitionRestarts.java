@@ -6,6 +6,7 @@ import com.wakefield.wex.fix.message.ExecIds;
 import com.wakefield.wex.fix.message.SessionMessages;
 import com.wakefield.wex.fix.store.UnconfirmedReports;
 import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.codec.FixFirstRestartDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.StreamSegmentsDecoder;
 import com.wakefield.wex.protocol.history.StreamHistory;
@@ -41,6 +42,10 @@ final class PartitionRestarts {
         return lastSequence >= 0 && report.reportSequence() > lastSequence;
     }
 
+    void onFirstRestart(FixFirstRestartDecoder restart) {
+        firstRestarts.set(restart.session(), restart.partition(), restart.previousSequence());
+    }
+
     /**
      * Applies a StreamSegments message that replaces {@code knownHistory}.
      *
@@ -52,9 +57,7 @@ final class PartitionRestarts {
         StreamHistory history = StreamHistory.decodePayload(segments, stream);
         List<Segment> restarts = history.listRestarts();
         boolean isComplete = history.size() < StreamHistory.MAX_ENCODED_COUNT;
-        if (stream.firstRestartSequence() > 0) {
-            firstRestarts.set(stream.session(), stream.partition(), stream.firstRestartSequence() - 1);
-        } else if (isComplete || firstRestarts.get(stream.session(), stream.partition()) < 0) {
+        if (isComplete || firstRestarts.get(stream.session(), stream.partition()) < 0) {
             long lastSequence =
                     restarts.isEmpty() ? NO_RESTART : restarts.get(0).previousSequence();
             firstRestarts.set(stream.session(), stream.partition(), lastSequence);

@@ -8,6 +8,7 @@ import com.wakefield.wex.gateway.reports.ReportMerger;
 import com.wakefield.wex.gateway.reports.ReportStream;
 import com.wakefield.wex.gateway.reports.SentReports;
 import com.wakefield.wex.gateway.routing.ReportRouter;
+import com.wakefield.wex.protocol.codec.FixFirstRestartEncoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
@@ -159,16 +160,21 @@ final class LoginStreams {
     }
 
     private void sendHistory(int session, int partition, StreamHistory history) {
+        if (member.getAccount().protocol().isFix() && history.size() > StreamHistory.MAX_ENCODED_COUNT) {
+            history.listRestarts().stream()
+                    .findFirst()
+                    .ifPresent(restart -> member.getConnection()
+                            .append(new FixFirstRestartEncoder())
+                            .previousSequence(restart.previousSequence())
+                            .session(session)
+                            .partition(partition));
+        }
         if (member.getConnection().getProtocolVersion() >= MIN_HISTORY_VERSION) {
             byte[] segments = history.encode();
             member.getConnection()
                     .append(new StreamSegmentsEncoder(), new UnsafeBuffer(segments), 0, segments.length)
                     .session(session)
-                    .partition(partition)
-                    .firstRestartSequence(history.listRestarts().stream()
-                            .mapToLong(restart -> restart.previousSequence() + 1)
-                            .findFirst()
-                            .orElse(0));
+                    .partition(partition);
         }
     }
 
