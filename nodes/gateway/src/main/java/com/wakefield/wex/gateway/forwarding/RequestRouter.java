@@ -76,8 +76,9 @@ public final class RequestRouter {
     public void route(OrderRequestDecoder message, long socketArrivalNs, long queueStartNs) {
         long arrivalNs = Math.max(queueStartNs, startInput(message.queuedUs(), message.deadlineNs(), socketArrivalNs));
         if (!isFix && message.deadlineNs() != OrderLimits.NO_DEADLINE) {
+            long waitNs = loop.getRunningClock().measureSinceNs(arrivalNs);
             credit.onRequest(
-                    loop.getRunningClock().measureSinceNs(arrivalNs),
+                    directory.getOrderLimits().computeQueuedNs(waitNs, input.deadlineNs()),
                     loop.getRunningClock().getNowNs());
         }
         RequestDecoder request = message.request();

@@ -56,7 +56,10 @@ public final class SessionCredit {
         this.announcer = announcer;
     }
 
-    /** A request has waited {@code waitNs} in the socket. Both times are on the running clock. */
+    /**
+     * A request has waited {@code waitNs} in the socket, or is that far beyond its transit allowance, as behind a full
+     * TCP window. {@code nowNs} is on the running clock.
+     */
     public void onRequest(long waitNs, long nowNs) {
         // The request that ends an interval counts in it too, since it shows whether the queue has drained meanwhile.
         minWaitNs = Math.min(minWaitNs, waitNs);

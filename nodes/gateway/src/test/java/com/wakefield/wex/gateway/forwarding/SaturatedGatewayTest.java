@@ -40,6 +40,17 @@ class SaturatedGatewayTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 5_000_000})
     void shouldAcceptAsManyOrdersOfAnOverloadAsTheGatewayCanHandle(long memberDelayNs) {
+        checkAcceptedOrders(memberDelayNs, 200);
+    }
+
+    /** The gateway can refuse orders faster than TCP delivers them, so the backlog is at the member. */
+    @ParameterizedTest
+    @ValueSource(longs = {6_000_000, 10_000_000})
+    void shouldAcceptAsManyOrdersOfAnOverloadThatExceedsTheTcpWindow(long memberDelayNs) {
+        checkAcceptedOrders(memberDelayNs, 400);
+    }
+
+    private void checkAcceptedOrders(long memberDelayNs, int durationMs) {
         exchange.getSimulation()
                 .getNetwork()
                 .getLink("member", exchange.getGateway(0).host())
@@ -48,7 +59,7 @@ class SaturatedGatewayTest {
         // An order and its report take 3.4 microseconds, which allows 290 per millisecond.
         gateway.setReadCostNsPerByte(20);
 
-        for (int orderId = 1; orderId <= 200 * 690; orderId++) {
+        for (int orderId = 1; orderId <= durationMs * 690; orderId++) {
             member.enter(orderId, ACME, Side.BUY, 1);
             if (orderId % 690 == 0) {
                 exchange.runForMs(1);
@@ -57,7 +68,7 @@ class SaturatedGatewayTest {
         exchange.waitForAnswers(member);
 
         assertThat(member.getReports().stream()
-                        .filter(report -> report.type() == ACCEPTED && report.orderId() > 100 * 690)
+                        .filter(report -> report.type() == ACCEPTED && report.orderId() > (durationMs - 100) * 690)
                         .count())
                 .as("orders accepted in the last 100 ms")
                 .isGreaterThan(100 * 290 * 80 / 100);
