@@ -26,7 +26,7 @@ simulator and the handling of failed syncs need. Chunks of 32 to 256 KiB for the
 
 - `DirectAppender` keeps the last partial page, and writes it again with the next batch. It never rewrites bytes that it has not appended itself: after a start, a truncation or a snapshot's installation, the rest of the
   first page is written buffered. Reading that page first would let a stale copy undo a later repair. A file system without direct I/O, or with larger blocks, gets buffered writes and the old rules.
-- The zeros are paced: 64 KiB every 2 ms while the journal grows, and faster only to stay ahead of it. All replicas start a segment with the same entry, so full speed would be three bursts at once.
+- The zeros are paced: 64 KiB every 2 ms ([since changed](sync-latency.md)) while the journal grows, and faster only to stay ahead of it. All replicas start a segment with the same entry, so full speed would be three bursts at once.
 - The output log is direct too, but its last partial page is buffered. **Padding it failed** twice: a full ring makes the event loop write later records, which a pending padded write then zeroed; and `wex journal verify`
   finds that log's end by the file's length.
 - A batch that crosses a segment syncs both files at once ([bug 418](bugs/418-fix-orders-wait-past-two-syncs.md)). A snapshot syncs the output log on another thread than its writer, whose backlog had made a primary step down.

@@ -1,15 +1,21 @@
 package com.wakefield.wex.transport.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
+import static org.assertj.core.api.Assumptions.assumeThatCode;
 
+import com.sun.nio.file.ExtendedOpenOption;
 import com.wakefield.wex.transport.disk.DiskFile;
 import com.wakefield.wex.transport.disk.DiskFile.WriteMode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -93,6 +99,22 @@ class DirectAppendTest {
 
         assertThat(directory.resolve(NAME)).isEmptyFile();
         assertThat(directory.resolve("moved")).hasSize(100);
+    }
+
+    @Test
+    void shouldUseDirectIoWhereTheFileSystemHasItWithoutExtendingTheFile() throws IOException {
+        Path path = Files.createFile(directory.resolve(NAME));
+        assumeThat(DiskFile.PAGE_LENGTH % Files.getFileStore(path).getBlockSize())
+                .isZero();
+        assumeThatCode(() -> FileChannel.open(path, StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT)
+                        .close())
+                .doesNotThrowAnyException();
+
+        try (DiskFile writer = openFile()) {
+            assertThat(writer.trySetWriteMode(WriteMode.DIRECT_PADDED)).isTrue();
+        }
+
+        assertThat(path).isEmptyFile();
     }
 
     private DiskFile openFile() {
