@@ -71,3 +71,23 @@ A trace of system calls showed 0.7 ms of cold code in each, half of it `Files.ge
 
 An empty direct write now tests the block size, and the constructor links the tasks. Four boundaries of one run took 2.1 to 2.6 ms, the first included. Opening the next file in the background would save an estimated 0.6 ms more,
 but a handle that is opened early can outlive its name, so it was not built.
+
+## What remains
+
+Temporary counters took each entry's age in the backups, in µs since its timestamp. Half the surge on 16 CPUs, without steal, with variants switched every 0.35 s; medians of six or seven slices:
+
+| Variant | Received | Write starts | Written | Synced | Known as saved | Applied |
+|---|---|---|---|---|---|---|
+| **As chosen** | 35 | 145 | 245 | 355 | 375 | 455 |
+| Its p99 | 195 | 525 | 705 | 885 | 905 | 1,025 |
+| A second CPU for the writers | 35 | 155 | 265 | 375 | 415 | 495 |
+| A polling thread keeps the interrupt's CPU from halting | 35 | 145 | 235 | 315 | 355 | 425 |
+| Backups apply slices of 2 KiB instead of 4 | 35 | 145 | 255 | 355 | 400 | 475 |
+| Entries and acknowledgements bypass the flush policy | 35 | 155 | 270 | 360 | 400 | 490 |
+| The primary pauses for 1 ms after each sync | 40 | 140 | 230 | 330 | 425 | 515 |
+
+Only polling gains, and 20 µs do not pay for a core. What is left is two round trips to the device, and half as much for the sync in progress. A profile of the journal CPU is mostly the notifications of the
+hypervisor, interrupts and context switches; no Java method has over 0.3%. Only a disk with FUA or without a volatile cache would save a round trip.
+
+With two journal CPUs, a pause of either stops every replica of the host, where before only the interrupt's did. With 3% of the CPU time withheld, two partitions on 16 CPUs and a disk that others used,
+entries were saved after 2,345 µs, and 2.3% after more than 8 ms. Writers that could move to any undedicated CPU had 2,120 µs and 2.8%. That is one run.
