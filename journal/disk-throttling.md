@@ -5,7 +5,7 @@
 **Cause.** Every 30 to 35 s, the virtual disk slows down for 6 to 17 s. It then takes 240 to 380 MB/s of the 520 that the surge offers, and syncs take up to 15 ms at p99. The period is that of Linux's writeback of dirty pages,
 so the host's page cache is the likely reason. That cannot be observed from a guest.
 
-**Decision.** While the journal's syncs are delayed, the output log stays in memory. Snapshots are unchanged.
+**Decision.** While the journal's syncs are delayed, the output log stays in memory. Snapshots are unchanged. [A later entry](deferred-writes.md) defers it throughout a surge.
 
 ## Snapshots are not the cause
 

@@ -1,6 +1,7 @@
 package com.wakefield.wex.replication.log;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
  * Decides when a log that is derived from the journal may use the disk. In a surge it waits until its backlog exceeds a
@@ -18,6 +19,14 @@ public final class OutputPacer {
     /** After a surge, a backlog also shrinks by one byte in this time, or 20 MB/s. */
     private static final long DRAIN_NS_PER_BYTE = 50;
 
+    /**
+     * Or 200 MB/s once the log has not grown for {@link #MIN_IDLE_NS}, so that the files are complete soon after the
+     * close.
+     */
+    private static final long IDLE_DRAIN_NS_PER_BYTE = 5;
+
+    private static final long MIN_IDLE_NS = SECONDS.toNanos(1);
+
     /** The minimum rises by this fraction per sample, so that it follows a permanent change within a minute. */
     private static final int MINIMUM_GROWTH_DIVISOR = 1 << 16;
 
@@ -26,6 +35,7 @@ public final class OutputPacer {
     private long minSyncNs = Long.MAX_VALUE / 2;
     private long writeLimitPosition;
     private long lastEndPosition;
+    private long lastGrowthNs;
     private long lastCallNs;
     private boolean surging;
 
@@ -46,8 +56,12 @@ public final class OutputPacer {
 
     /** Returns whether a write may start at {@code submittedPosition}. */
     public boolean mayWrite(long nowNs, long submittedPosition, long endPosition) {
+        if (endPosition != lastEndPosition) {
+            lastGrowthNs = nowNs;
+        }
+        long drainNsPerByte = nowNs - lastGrowthNs < MIN_IDLE_NS ? DRAIN_NS_PER_BYTE : IDLE_DRAIN_NS_PER_BYTE;
         long creditLength = (endPosition - lastEndPosition) * DRAIN_PERCENT / 100
-                + (surging ? 0 : Math.max(0, nowNs - lastCallNs) / DRAIN_NS_PER_BYTE);
+                + (surging ? 0 : Math.max(0, nowNs - lastCallNs) / drainNsPerByte);
         lastEndPosition = endPosition;
         lastCallNs = nowNs;
         if (surging

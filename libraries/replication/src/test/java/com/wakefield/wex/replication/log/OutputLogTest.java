@@ -109,6 +109,20 @@ class OutputLogTest {
     }
 
     @Test
+    void shouldDrainTenTimesFasterOnceTheLogHasStoppedGrowing() {
+        long endPosition = 1L << 30;
+        OutputPacer pacer = new OutputPacer(endPosition);
+        pacer.setSurging(true);
+        assertThat(pacer.mayWrite(0, 0, endPosition)).isFalse();
+        pacer.setSurging(false);
+
+        assertThat(pacer.mayWrite(MILLISECONDS.toNanos(900), 19_000_000, endPosition))
+                .isFalse();
+        assertThat(pacer.mayWrite(MILLISECONDS.toNanos(1_900), 200_000_000, endPosition))
+                .isTrue();
+    }
+
+    @Test
     void shouldWriteDeferredRecordsOnRequestAndThenDeferAgain() {
         OutputLog log = openDeferringLog();
         appendForMs(log, 100);

@@ -75,11 +75,14 @@ class ItchLogTest implements ItchFeed.StorageListener {
         assertThat(disk.getUsedBytes()).isEqualTo(storedBytes);
         assertThat(backlogged).isFalse();
 
-        simulation.runFor(Duration.ofSeconds(2));
+        for (int count = 0; count < 10; count++) {
+            appendBlocks(1);
+            simulation.runFor(Duration.ofMillis(100));
+        }
         assertThat(disk.getUsedBytes()).isGreaterThan(storedBytes);
         assertThat(isSynced).isFalse();
 
-        simulation.runFor(Duration.ofSeconds(2));
+        simulation.runFor(Duration.ofMillis(1_200));
         assertThat(isSynced).isTrue();
         ItchLog.requirePosition(disk, ItchFile.Names.ORDERS, FORMAT, end);
         assertThat(readPackets(log.openCursor(1), 1, 950)).isEqualTo(log.getNextSequence());
