@@ -24,4 +24,4 @@ Three changes were tried for the saturated gateway, in the simulator at 2 and 3 
 
 **Direction.** The second of those, with a credit that ends when the gateway has idle time. For the start, let the primary admit by its matcher's measured speed. A lower limit would refuse the backlog of every pause.
 
-**Test.** `OverloadDelayTest.shouldAcknowledgeAcceptedOrdersAtMostTheQueueLimitLater` is an expected failure. `shouldAcknowledgeAtMostTheQueueLimitLaterAtTheStartOfASteepOverload` passes since the replicas [drain differently](../burst-drain.md), which did not address its cause.
+**Test.** `OverloadDelayTest.shouldAcknowledgeAcceptedOrdersAtMostTheQueueLimitLater` and `shouldAcknowledgeAtMostTheQueueLimitLaterAtTheStartOfASteepOverload` are expected failures.

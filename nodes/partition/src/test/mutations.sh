@@ -47,7 +47,7 @@ test=ReplicationScenarioTest#shouldExpireAnOrderOfAGatewayThatHasNotHeardOfTheSt
   '|| isStalled' ''
 test=gateway.forwarding.DeadlineTest#shouldLetOnlyTheFirstOrdersOfAStallOfBothBackupsWaitItOut \
   define_mutation ignore-an-overdue-entry BacklogMonitor \
-  'entries.isOverdue(runningNs)' \
+  'unsavedEntries.isOverdue(runningNs)' \
   'false'
 test=gateway.forwarding.DeadlineTest#shouldNotBackdateAnOrderOverAPauseBetweenItsReadAndItsEntry \
   define_mutation backdate-an-entry EntryClock \

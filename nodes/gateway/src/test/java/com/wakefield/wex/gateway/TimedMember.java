@@ -16,7 +16,7 @@ import org.agrona.collections.LongArrayList;
 /** A session of the client library that times its orders on its own clock. All simulated wall clocks agree. */
 public final class TimedMember implements SessionListener {
     /** The delays count from the time at which the order was sent. */
-    public record Answer(ReportType type, int queuedUs, long sequencingDelayNs, long answerDelayNs) {
+    public record Answer(long orderId, ReportType type, int queuedUs, long sequencingDelayNs, long answerDelayNs) {
         public boolean isAccepted() {
             return type == ReportType.ACCEPTED;
         }
@@ -71,6 +71,7 @@ public final class TimedMember implements SessionListener {
     public void onReport(ReportDecoder report) {
         long sendNs = sendTimesNs.getLong((int) report.orderId() - 1);
         answers.add(new Answer(
+                report.orderId(),
                 report.reportType(),
                 report.queuedUs(),
                 report.timestampNs() - sendNs,

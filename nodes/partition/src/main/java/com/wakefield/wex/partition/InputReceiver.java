@@ -50,7 +50,7 @@ final class InputReceiver {
     private long upstreamQueuedNs;
     private long measuredNs;
     private long measuredArrivalNs;
-    private long recentWaitNs;
+    private long socketWaitNs;
     private long socketBusyNs;
 
     InputReceiver(
@@ -73,7 +73,7 @@ final class InputReceiver {
         heldOrders.releaseAll();
         OpenLinkDecoder openLink = frame.decode(new OpenLinkDecoder());
         epoch = openLink.epoch();
-        recentWaitNs = 0;
+        socketWaitNs = 0;
         nextLinkSequence = openLink.nextLinkSequence();
         replica.verifyObservedEntry(new SavedEntry(
                 openLink.seenEpoch(), openLink.seenPosition(), HistoryIds.decodePayload(frame, openLink)));
@@ -102,7 +102,7 @@ final class InputReceiver {
 
     /** Returns the standing wait of the last order in this link's socket, or 0 if no further order can renew it. */
     long getStandingWaitNs() {
-        return replica.canAppend(epoch) ? BacklogMonitor.computeStandingWaitNs(recentWaitNs, socketBusyNs) : 0;
+        return replica.canAppend(epoch) ? BacklogMonitor.computeStandingWaitNs(socketWaitNs, socketBusyNs) : 0;
     }
 
     /**
@@ -133,8 +133,8 @@ final class InputReceiver {
         if (arrivalNs != measuredArrivalNs || loop.getNowNs() != measuredNs) {
             measureWaits(arrivalNs, socketArrivalNs);
         }
-        if (!heldOrders.tryHold(input, recentWaitNs)) {
-            append(input, orderDecoder.session(), recentWaitNs);
+        if (!heldOrders.tryHold(input, upstreamQueuedNs + socketWaitNs)) {
+            append(input, orderDecoder.session(), upstreamQueuedNs + socketWaitNs);
         }
     }
 
@@ -171,7 +171,7 @@ final class InputReceiver {
     private void measureWaits(long arrivalNs, long socketArrivalNs) {
         measuredNs = loop.getNowNs();
         measuredArrivalNs = arrivalNs;
-        recentWaitNs = upstreamQueuedNs + loop.getRunningClock().measureSinceNs(arrivalNs);
+        socketWaitNs = loop.getRunningClock().measureSinceNs(arrivalNs);
         socketBusyNs = loop.getRunningClock().measureSinceNs(socketArrivalNs);
     }
 

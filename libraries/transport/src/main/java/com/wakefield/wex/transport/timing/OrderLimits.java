@@ -18,6 +18,9 @@ import org.agrona.collections.MutableLong;
 public final class OrderLimits {
     public static final long MAX_QUEUED_NS = MICROSECONDS.toNanos(MarketRules.MAX_QUEUED_US);
 
+    /** Behind a longer queue in the partition, the rest of an order's path usually takes it past the queue limit. */
+    public static final long MAX_BACKLOG_NS = MAX_QUEUED_NS - MILLISECONDS.toNanos(1);
+
     /** The {@code deadlineNs} of a message that states none. */
     public static final long NO_DEADLINE = 0;
 

@@ -1,7 +1,6 @@
 package com.wakefield.wex.gateway.forwarding;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.wakefield.wex.admin.ObservedEntry;
 import com.wakefield.wex.gateway.routing.PrimaryLocator;
@@ -16,8 +15,8 @@ import org.agrona.DirectBuffer;
 
 /** Forwards a gateway's inputs to the primary of one partition, as far as credit allows, and resends them. */
 public final class InputForwarder {
-    /** Behind a full window, an order and its answer need the rest of the queue limit for the partition's queue. */
-    private static final long CONGESTED_MAX_QUEUED_NS = MICROSECONDS.toNanos(1_000);
+    /** In front of a congested partition, an order and its answer need the rest of the queue limit for its queue. */
+    private static final long CONGESTED_MAX_QUEUED_NS = OrderLimits.MAX_QUEUED_NS - OrderLimits.MAX_BACKLOG_NS;
 
     private final EventLoop loop;
     private final OrderLimits limits;
@@ -46,7 +45,7 @@ public final class InputForwarder {
 
     /** Returns how long an order may have waited and still be held. */
     long getMaxQueuedNs() {
-        return window.isCongested() ? CONGESTED_MAX_QUEUED_NS : OrderLimits.MAX_QUEUED_NS;
+        return window.isCongested() || isPrimaryStalled() ? CONGESTED_MAX_QUEUED_NS : OrderLimits.MAX_QUEUED_NS;
     }
 
     long getAcknowledgedCount() {
@@ -133,10 +132,15 @@ public final class InputForwarder {
         long replicaQueuedNs = Math.max(link.getQueuedNs(), primary == null ? 0 : primary.getQueuedNs());
         Connection connection = link.getConnection();
         long readDurationNs = loop.getRunningClock().measureSinceNs(connection.getReadStartNs());
-        if (link.pollLateAnswer()) {
+        if (link.pollLateAnswer() || isPrimaryStalled()) {
             window.onLateAnswer();
         }
         window.acknowledge(linkSequence, Math.max(replicaQueuedNs, readDurationNs), connection.getArrivalNs());
+    }
+
+    private boolean isPrimaryStalled() {
+        ReplicaLink primary = locator.getPrimary();
+        return primary != null && primary.isStalled();
     }
 
     private boolean recordCredit(boolean hasCredit) {

@@ -140,6 +140,7 @@ final class InputWindow {
         activeSessionCount += costsBySession[session] == 0 ? 1 : 0;
         costsBySession[session] += cost;
         totalCost += cost;
+        congestionWindow.onSend(cost);
         buffer.putLong(slotOffset + SEND_TIME_OFFSET, loop.getRunningClock().getNowNs());
         buffer.putInt(slotOffset + COST_AT_SEND_OFFSET, totalCost);
         Connection connection = primary.getConnection();
@@ -197,6 +198,7 @@ final class InputWindow {
         MutableDirectBuffer buffer = inputs.getBuffer();
         long sendNs = buffer.getLong(inputs.getOffset(linkSequence) + SEND_TIME_OFFSET);
         int costAtSend = buffer.getInt(inputs.getOffset(linkSequence) + COST_AT_SEND_OFFSET);
+        int previousCost = totalCost;
         while (inputs.getHeadSequence() <= linkSequence) {
             int cost = buffer.getInt(inputs.getHeadOffset() + COST_OFFSET);
             int session = buffer.getInt(inputs.getHeadOffset() + SESSION_OFFSET);
@@ -214,6 +216,7 @@ final class InputWindow {
         usableSizeNs = OUTDATED;
         congestionWindow.onAnswer(
                 costAtSend,
+                previousCost,
                 totalCost,
                 runningNs - sendNs,
                 delayController.getEstimator().getBaseRoundTripNs(),

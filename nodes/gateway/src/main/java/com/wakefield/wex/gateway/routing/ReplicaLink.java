@@ -21,6 +21,7 @@ import com.wakefield.wex.protocol.codec.OpenOrdersPageDecoder;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.ReplicaStatusDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
+import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.ReportsSkippedDecoder;
 import com.wakefield.wex.protocol.codec.SessionInUseDecoder;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
@@ -194,7 +195,7 @@ public final class ReplicaLink implements ConnectionHandler {
         return queuedNs;
     }
 
-    /** Returns whether a report since the previous call has stated a wait above the queue limit. */
+    /** Returns whether a report since the previous call has refused an order for its wait. */
     public boolean pollLateAnswer() {
         boolean result = hasLateAnswer;
         hasLateAnswer = false;
@@ -234,7 +235,8 @@ public final class ReplicaLink implements ConnectionHandler {
     public void onFrame(Connection connection, Frame frame) {
         switch (frame.getType()) {
             case ReportDecoder.TEMPLATE_ID -> {
-                hasLateAnswer |= frame.decode(reportDecoder).queuedUs() > MarketRules.MAX_QUEUED_US;
+                hasLateAnswer |= frame.decode(reportDecoder).queuedUs() > MarketRules.MAX_QUEUED_US
+                        && reportDecoder.reportType() == ReportType.BUSY;
                 listener.getReportRouter().onReport(this, frame, reportDecoder);
             }
             case LinkAckDecoder.TEMPLATE_ID -> {

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleUnaryOperator;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -100,6 +101,7 @@ class OverloadDelayTest {
 
     /** Until the first answer shows the queue, up to 8,000 inputs leave, which this matcher needs 7 ms for. */
     @Test
+    @ExpectedFailure(bug = 415, message = "the added delay")
     void shouldAcknowledgeAtMostTheQueueLimitLaterAtTheStartOfASteepOverload() {
         checkAddedDelay(Bottleneck.MATCHER, 10, Answer::answerDelayNs);
     }
@@ -182,8 +184,66 @@ class OverloadDelayTest {
 
         List<Answer> answers = sendOrders(0.6, 80);
 
-        assertThat(answers.stream().filter(answer -> !answer.isAccepted()).count())
-                .isZero();
+        assertThat(countRefused(answers)).isZero();
+    }
+
+    /** The hold begins after 5 ms. If it lasted until the late entries were matched, the matcher would then idle. */
+    @Test
+    void shouldEndAHoldWithTheLateSync() {
+        waitForStableReportSource();
+        limitCapacity(Bottleneck.MATCHER);
+        exchange.getSimulation().schedule(MILLISECONDS.toNanos(40), () -> setSyncLatencyNs(MILLISECONDS.toNanos(10)));
+        exchange.getSimulation().schedule(MILLISECONDS.toNanos(41), () -> setSyncLatencyNs(STEP_NS));
+
+        List<Answer> answers = sendOrders(0.6, 80);
+
+        assertThat(countRefused(answers)).isZero();
+        assertThat(computeP99(answers, Answer::sequencingDelayNs))
+                .isBetween(MILLISECONDS.toNanos(3), MILLISECONDS.toNanos(6));
+    }
+
+    /** No node sees this pause. Its backlog takes the matcher about 3 ms. */
+    @Test
+    void shouldRefuseNothingAfterAPauseOfTheMembers() {
+        limitCapacity(Bottleneck.MATCHER);
+
+        List<Answer> answers =
+                sendOrders(elapsedMs -> 0.5 * (elapsedMs > 300 && elapsedMs < 307 ? 300 : elapsedMs), 350);
+
+        assertThat(countRefused(answers)).isZero();
+    }
+
+    @Test
+    void shouldLimitAnOverloadAtOnceSoonAfterAPause() {
+        limitCapacity(Bottleneck.MATCHER);
+        List<Answer> idleAnswers = sendOrders(0.01, 500);
+        exchange.getSimulation().schedule(MILLISECONDS.toNanos(5), () -> exchange.pauseNodes(exchange.getBackups(0)));
+        exchange.getSimulation().schedule(MILLISECONDS.toNanos(15), () -> exchange.resumePartition(0));
+        sendOrders(0.01, 100);
+
+        checkAddedDelay(idleAnswers, sendOrders(1.5, 100), Answer::answerDelayNs);
+    }
+
+    /** The load does not rise, so at first the queue looks like the backlog of a pause. */
+    @ParameterizedTest
+    @EnumSource(names = {"SEQUENCER", "MATCHER"})
+    void shouldLimitAnOverloadThatALossOfCapacityCauses(Bottleneck bottleneck) {
+        List<Answer> idleAnswers = sendOrders(0.01, 200);
+        exchange.getSimulation().schedule(MILLISECONDS.toNanos(300), () -> limitCapacity(bottleneck));
+
+        List<Answer> answers = sendOrders(1.5, 600);
+
+        List<Answer> lastAnswers = answers.stream()
+                .filter(answer -> answer.orderId() > 1.5 * CAPACITY_PER_MS * 500 / SESSION_COUNT)
+                .toList();
+        checkAddedDelay(idleAnswers, lastAnswers, Answer::answerDelayNs);
+        assertThat(lastAnswers.size() - countRefused(lastAnswers)).isGreaterThan(90 * CAPACITY_PER_MS);
+    }
+
+    private void setSyncLatencyNs(long latencyNs) {
+        exchange.getReplicas(0)
+                .forEach(node ->
+                        exchange.getProcess(node).getHost().getDisk("data").setSyncLatencyNs(latencyNs));
     }
 
     private List<ApplyStep> recordSlowIterations(NodeConfig node) {
@@ -227,8 +287,7 @@ class OverloadDelayTest {
 
         List<Answer> answers = sendOrders(0.75, 100);
 
-        assertThat(answers.stream().filter(answer -> !answer.isAccepted()).count())
-                .isZero();
+        assertThat(countRefused(answers)).isZero();
     }
 
     @ParameterizedTest
@@ -264,8 +323,7 @@ class OverloadDelayTest {
 
         List<Answer> answers = sendOrders(0.25, 350);
 
-        assertThat(answers.stream().filter(answer -> !answer.isAccepted()).count())
-                .isZero();
+        assertThat(countRefused(answers)).isZero();
         assertThat(computeP99(answers, Answer::answerDelayNs)).isGreaterThan(MILLISECONDS.toNanos(12));
     }
 
@@ -287,10 +345,7 @@ class OverloadDelayTest {
         sendOrders(3, 30);
         sendOrders(0.5, 50);
 
-        assertThat(sendOrders(0.5, 50).stream()
-                        .filter(answer -> !answer.isAccepted())
-                        .count())
-                .isZero();
+        assertThat(countRefused(sendOrders(0.5, 50))).isZero();
     }
 
     /** The failure of the other backup makes the former primary the source of the reports. */
@@ -317,10 +372,7 @@ class OverloadDelayTest {
         sendOrders(3, 30);
         sendOrders(0.5, 50);
 
-        assertThat(sendOrders(0.5, 50).stream()
-                        .filter(answer -> !answer.isAccepted())
-                        .count())
-                .isZero();
+        assertThat(countRefused(sendOrders(0.5, 50))).isZero();
     }
 
     private void deposePrimary(NodeConfig primary, RoleChange change) {
@@ -341,8 +393,10 @@ class OverloadDelayTest {
         limitCapacity(bottleneck);
         List<Answer> idleAnswers = sendOrders(0.01, 500);
 
-        List<Answer> answers = sendOrders(loadFactor, 100);
+        checkAddedDelay(idleAnswers, sendOrders(loadFactor, 100), delay);
+    }
 
+    private static void checkAddedDelay(List<Answer> idleAnswers, List<Answer> answers, ToLongFunction<Answer> delay) {
         List<Answer> accepted = answers.stream().filter(Answer::isAccepted).toList();
         assertThat(idleAnswers).allMatch(Answer::isAccepted);
         assertThat(accepted.size()).isBetween(CAPACITY_PER_MS, answers.size() - 1);
@@ -365,14 +419,23 @@ class OverloadDelayTest {
     }
 
     private List<Answer> sendOrders(double loadFactor, int durationMs) {
+        return sendOrders(elapsedMs -> loadFactor * elapsedMs, durationMs);
+    }
+
+    /** {@code dueWorkMs} maps the elapsed milliseconds to the orders that are due, in milliseconds of the capacity. */
+    private List<Answer> sendOrders(DoubleUnaryOperator dueWorkMs, int durationMs) {
         long sentCount = 0;
         for (long elapsedNs = 0; elapsedNs < MILLISECONDS.toNanos(durationMs); elapsedNs += STEP_NS) {
-            for (; sentCount < loadFactor * CAPACITY_PER_MS * elapsedNs / MILLISECONDS.toNanos(1); sentCount++) {
+            for (; sentCount < CAPACITY_PER_MS * dueWorkMs.applyAsDouble(elapsedNs / 1e6); sentCount++) {
                 members.get((int) (sentCount % SESSION_COUNT)).sendOrder();
             }
             exchange.getSimulation().runFor(Duration.ofNanos(STEP_NS));
         }
         return members.stream().flatMap(member -> member.takeAnswers().stream()).toList();
+    }
+
+    private static long countRefused(List<Answer> answers) {
+        return answers.stream().filter(answer -> !answer.isAccepted()).count();
     }
 
     private static long computeP99(List<Answer> answers, ToLongFunction<Answer> delay) {

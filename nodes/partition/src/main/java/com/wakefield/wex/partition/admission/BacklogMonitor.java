@@ -8,11 +8,12 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.timing.OrderLimits;
 import com.wakefield.wex.transport.timing.QueueDelayController;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 
 /**
- * Measures what lies behind the sequencer: the entries that are journaled and not yet matched. A primary admits no
- * order while the oldest is 5 ms later than usual. If the matcher's queue is the cause, it refuses them. A late sync or
- * a paused thread is no queue, so then it <i>holds</i> them, and only their deadline runs.
+ * Measures what lies behind the sequencer: the entries that are journaled and not yet matched. The wait for the matcher
+ * counts toward each order's queue limit. A late sync or a paused matcher is no queue: once it has lasted for 5 ms, the
+ * primary <i>holds</i> new orders, and only their deadline runs.
  */
 public final class BacklogMonitor {
     /** The queue that gateways aim at. */
@@ -21,13 +22,17 @@ public final class BacklogMonitor {
     private final EventLoop loop;
     private final Replica<?> replica;
     private final OrderLimits limits;
-    private final QueueDelayController entries;
+    private final QueueDelayController unsavedEntries;
+    private final QueueDelayController unmatchedEntries;
     private final MatcherQueue matcherQueue;
     private long endPosition;
     private long matcherCaughtUpNs;
     private long pollNs;
     private long heldNs;
+
+    /** Whether the oldest unmatched entry is later than an order may be. */
     private boolean isOverdue;
+
     private boolean isHolding;
 
     /** {@code matcherCpuClock} gives the CPU time of the matcher's own thread, or 0 without one. */
@@ -38,12 +43,14 @@ public final class BacklogMonitor {
         this.replica = replica;
 
         // Heartbeats show whether the network has become slower while no entry was in flight.
-        this.entries =
-                new QueueDelayController(lastPathDelayNs -> Math.max(lastPathDelayNs, 2 * replica.getPeerDelayNs()));
+        LongUnaryOperator idleDelayEstimate = lastDelayNs -> Math.max(lastDelayNs, 2 * replica.getPeerDelayNs());
+        this.unsavedEntries = new QueueDelayController(idleDelayEstimate);
+        this.unmatchedEntries = new QueueDelayController(idleDelayEstimate);
     }
 
     public void onServingRoleChange() {
-        entries.clear();
+        unsavedEntries.clear();
+        unmatchedEntries.clear();
         matcherQueue.clear();
         endPosition = replica.getEndPosition();
         isOverdue = false;
@@ -51,7 +58,8 @@ public final class BacklogMonitor {
     }
 
     /**
-     * Call this after applying entries. Returns whether gateways should stop forwarding, because orders are refused.
+     * Call this after applying entries. Returns whether gateways should stop forwarding, because orders would be
+     * refused.
      */
     public boolean poll() {
         long runningNs = loop.getRunningClock().getNowNs();
@@ -64,18 +72,17 @@ public final class BacklogMonitor {
         }
         if (replica.getEndPosition() > endPosition) {
             endPosition = replica.getEndPosition();
-            entries.onSend(endPosition, runningNs);
+            unsavedEntries.onSend(endPosition, runningNs);
+            unmatchedEntries.onSend(endPosition, runningNs);
         }
-        entries.onAcknowledge(appliedPosition, runningNs - matcherCaughtUpNs, runningNs);
+        unsavedEntries.onAcknowledge(replica.getSavedPosition(), runningNs);
+        unmatchedEntries.onAcknowledge(appliedPosition, runningNs - matcherCaughtUpNs, runningNs);
         if (appliedPosition == replica.getSavedPosition()) {
             matcherCaughtUpNs = runningNs;
         }
-        isOverdue = entries.isOverdue(runningNs);
-        isHolding = isOverdue
-                && matcherQueue.getAgeNs() <= OrderLimits.MAX_QUEUED_NS
-                && entries.getQueueDelayNs(runningNs) <= limits.getMaxDelayNs()
-                && hasBackup();
-        return isStalled() && !isHolding;
+        isOverdue = unmatchedEntries.getQueueDelayNs(runningNs) > limits.getMaxDelayNs();
+        isHolding = (unsavedEntries.isOverdue(runningNs) || matcherQueue.isPaused()) && !isOverdue && hasBackup();
+        return isOverdue || !hasBackup() || getMatcherDelayNs() > OrderLimits.MAX_BACKLOG_NS;
     }
 
     /**
@@ -109,9 +116,9 @@ public final class BacklogMonitor {
         return (isHolding ? pollNs : loop.getRunningClock().getNowNs()) - heldNs;
     }
 
-    /** Returns whether no order is admitted: the oldest unmatched entry is overdue, or no backup can make a copy. */
+    /** Returns whether no order is admitted: in a hold, behind an entry past the deadline, or without a backup. */
     boolean isStalled() {
-        return isOverdue || !hasBackup();
+        return isOverdue || isHolding || !hasBackup();
     }
 
     /** Returns whether a backup can make the second copy: its next heartbeat is no later than an order may be. */

@@ -1,5 +1,6 @@
 package com.wakefield.wex.partition.admission;
 
+import com.wakefield.wex.transport.timing.OrderLimits;
 import com.wakefield.wex.transport.timing.RunningClock;
 import java.util.function.LongSupplier;
 import org.agrona.collections.LongArrayQueue;
@@ -67,6 +68,11 @@ final class MatcherQueue {
     /** Returns for how long the oldest entry has waited, or 0. */
     long getAgeNs() {
         return savedTimesNs.isEmpty() ? 0 : matcherNowNs - savedTimesNs.peekLong();
+    }
+
+    /** Returns whether the matcher has made no progress for the queue limit, and not because of its work. */
+    boolean isPaused() {
+        return idleNs > OrderLimits.MAX_QUEUED_NS && getAgeNs() <= OrderLimits.MAX_QUEUED_NS;
     }
 
     /** Returns for how long the matcher has had work without interruption. */
