@@ -35,7 +35,7 @@ class OutputFormatTest implements OutputAppender {
 
     /** The figures of version 4 were recorded before there was a second encoding. */
     @ParameterizedTest
-    @CsvSource({"4, 241133, 862668623", "5, 229863, 2051389218"})
+    @CsvSource({"4, 241133, 1269355957", "5, 229861, 4074318723"})
     void shouldStoreTheBytesOfTheVersionThatBeganTheDay(int firstVersion, long expectedLength, long expectedChecksum)
             throws IOException {
         ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
@@ -95,7 +95,7 @@ class OutputFormatTest implements OutputAppender {
     private void applyEntry(PartitionState state, int formatVersion, LogRecord source) {
         int length = source.getPayloadLength();
         entry.getBuffer().putBytes(LogRecord.HEADER_LENGTH, source.getBuffer(), source.getPayloadOffset(), length);
-        LogRecord sealed = entry.seal(0, formatVersion, length, journalLength, 1, 1_000 * journalLength, 0);
+        LogRecord sealed = entry.seal(0, formatVersion, length, journalLength, 1, 100_000 * lastId, 0);
         journalLength = sealed.getEndPosition();
         state.apply(sealed, this);
     }
