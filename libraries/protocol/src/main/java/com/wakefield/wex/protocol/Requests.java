@@ -24,11 +24,12 @@ public final class Requests {
      * @throws ProtocolException if the action or a flag is undefined
      */
     public static RequestDecoder checkFormat(RequestDecoder request) {
-        Action action = request.action();
-        if (action == Action.SBE_UNKNOWN || action == Action.NULL_VAL) {
-            throw new ProtocolException("request has undefined action " + request.actionRaw());
+        // Decoding the enumeration would branch on the action, which is unpredictable.
+        int action = request.actionRaw();
+        if (action < Action.ENTER.value() || action > Action.MASS_CANCEL.value()) {
+            throw new ProtocolException("request has undefined action " + action);
         }
-        int maxFlags = action == Action.MASS_CANCEL ? OrderFlags.ALL | OrderFlags.ALL_SESSIONS : OrderFlags.ALL;
+        int maxFlags = action == Action.MASS_CANCEL.value() ? OrderFlags.ALL | OrderFlags.ALL_SESSIONS : OrderFlags.ALL;
         if (request.flags() > maxFlags) {
             throw new ProtocolException("request has flags " + request.flags() + ", expected 0 to " + maxFlags);
         }

@@ -93,7 +93,8 @@ final class ReportSender {
         isLive = true;
         subscriptions.setLive(this, true);
         LiveFrameCache cache = subscriptions.getCache();
-        if (cache.hasAllFramesFrom(position)) {
+        // The position of a gateway without sessions is old, and the whole cache would be read for nothing.
+        if (hasSessions() && cache.hasAllFramesFrom(position)) {
             cache.forEachFrameFrom(position, this::sendCachedFrame);
         } else {
             sessions.stream()
