@@ -38,10 +38,19 @@ A temporary probe stopped all replicas from applying for 8 ms in every 100, and 
 - **Logging later.** No reply waits for the output log. The cache of live frames already had every report, so it is also the log's queue, at no further copy before the reply. An iteration that applies nothing logs 256 reports.
   A reader of the log's index, or a snapshot, first logs all. The queue holds 18,000 reports, so a lasting overload runs at the old speed. A replica that sends no reports defers none.
 - **Symbols.** The lookup compared the symbol in the book's record, and that load, in a loop of 45 instructions with a dependent branch, was 6% of the replay. A slot now has a tag, the prefetcher loads the books and sessions in short loops,
-  and the symbol is verified when the request is applied. The replay takes 0.93 to 0.97 of the time, in publishers and snapshots too. An expired order no longer touches a book.
+  and the symbol is verified when the request is applied. The replay takes 0.93 to 0.97 of the time, in publishers and snapshots too.
+- **Expired orders** no longer touch a book. In a replay, one costs 105 to 118 ns instead of 179 to 212, of which about 40 are for the log. An accepted order costs about 370.
 - **Routing.** Sessions with the same gateways share one array, so a run of reports costs a comparison each and one copy. Each report had read its session's own array, which was usually a cache miss.
 
-All rows of the table have the last two changes.
+All rows of the table have the last three changes. Routing was not timed alone; its samples fell from 40 to 13 ns per order.
+
+Longer iterations could delay a backup's appends in steady trading. Switched every 250 ms within one run, they did not. Medians of the periods' p50 / p99 in a partition, as gateways measure it, in µs:
+
+| Before | **Now** | Without the minimum of 8 KiB | That, with slices of 1 KiB |
+|---|---|---|---|
+| 836 / 1,782 | **790 / 1,847** | 809 / 1,651 | 799 / 1,802 |
+
+Against c99d415, the workloads of `benchmarks/matcher` take 0.96 to 1.00 of the time with 1,000 orders, 0.71 to 0.73 with 2 million in one book, and 0.97 to 0.99 in 2,000 books. The builds alternated on one thread.
 
 **Packing** took 62 to 72 ns per order in a loop of its own, and takes 30 to 37. The disassembly had 450 instructions: a sign extension for each `int` offset, and ten per integer to compute its length. Reading the order in place with one
 bounds check gave a fifth; `long` offsets and a table of lengths gave the rest.
@@ -64,5 +73,19 @@ Ratios to the replay's time, in three rounds:
 |---|---|
 | An order index for 300,000 orders instead of the reserved 2 million, so that it fits the cache | 0.99 to 1.00 |
 | Batches of 32 requests; of 192 | 0.99 to 1.01; 0.97 to 0.98 |
+| Batches of 128; of 256, later | 0.99 to 1.01; 0.97 to 0.99 |
+| Prefetch the sessions and the book object of a trade | 1.01 to 1.04 |
 | A bound: no lists of a session's orders | 0.89 to 0.93 |
 | A bound: no report log | 0.76 to 0.79 |
+
+Reading a gateway's link in 16 KiB instead of 4 would save 10 of 40 ns per order, by a test of loopback sockets in C. It was not built.
+
+## What stands in the way
+
+A backlog now drains at 1.8 million orders/s, which is 2.4 times the surge's rate, and short of several times. The 545 ns are about 120 of cache misses, 250 of unpacking, addresses and matching, 70 of copies and routing, and 100 of sockets.
+
+- **A live order costs more than a replayed one** mostly in its misses. The same replay takes 300 to 480 ns on this host within minutes, so other guests' use of the shared cache and of sibling threads is the likely cause. Huge pages cover 91% of a replica's memory, and
+  only a fifth of the orders are in entries of under 64.
+- **The primary** answers no gateway in steady trading, and already [gives way to sequencing](sequencing-first.md). It has no idle time, because it reads whenever it can; half of a read's cost is the TCP acknowledgement that the read sends.
+  Its backlog of 8 ms takes 11 to 15 ms to drain, but nothing waits for that.
+- **A second thread** for the matcher divides the work of a backlog, but the surge on 32 cores has no CPUs for it.

@@ -58,7 +58,7 @@ Publishers run the same matcher, so the full surge has ten copies of each gain. 
 Packing from and into plain byte arrays took the primary from 74 to 52 ns per order, in a loop of its own.
 
 In a running backup, storing, hashing and sending reports is a third of the time of applying an entry, and delta coding a tenth. Doing that after the reply would gain about 15 µs per slice, and on another thread
-it would cost more CPU time in all. It stays on the loop.
+it would cost more CPU time in all. It stays on the loop, and now [follows the reply](burst-drain.md).
 
 ## Long peaks
 

@@ -17,7 +17,9 @@ public final class Applier<S extends StateMachine> {
     /** A replica with more unapplied entries lags. Gateways keep less than this in flight, even during an overload. */
     public static final int MAX_CURRENT_LAG_BYTES = 512 * 1024;
 
-    /** About 200 orders, or 100 us. The event loop replicates between slices, so a backlog delays no later commit. */
+    /**
+     * About 200 orders, or 100 us. The event loop replicates after a few slices, so a backlog delays no later commit.
+     */
     private static final int SLICE_LENGTH = 4 * 1024;
 
     private static final int HASH_HISTORY_LENGTH = 4096;
