@@ -55,6 +55,9 @@ Against c99d415, the workloads of `benchmarks/matcher` take 0.96 to 1.00 of the 
 **Packing** took 62 to 72 ns per order in a loop of its own, and takes 30 to 37. The disassembly had 450 instructions: a sign extension for each `int` offset, and ten per integer to compute its length. Reading the order in place with one
 bounds check gave a fifth; `long` offsets and a table of lengths gave the rest.
 
+One session at 1.5 million orders/s, where each replica has a matcher thread, was too noisy on this host to compare: in alternated, unchecked runs of 8 s, this build refused 3,668 and 282,775 orders in two runs and 1.1 and 14% in two more; c99d415 refused 656,448 and 0 orders, and 1.2%.
+Where the causes were counted, the gateway made most of the refusals.
+
 ## What did not gain
 
 **Prefetching unsaved entries** during their sync changes no state, and lets the matcher skip its own prefetching. In a replay that defers the log, in ns per order:
