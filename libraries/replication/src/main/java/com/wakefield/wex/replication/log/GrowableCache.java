@@ -10,6 +10,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The output log's cache. It grows while unwritten records accumulate, and shrinks when they have been written. */
@@ -31,6 +33,11 @@ final class GrowableCache implements RecordCache {
     private final Object freeLock = new Object();
 
     private final Deque<RecordBuffer> spareChunks = new ArrayDeque<>();
+
+    // A lambda's first use stops the loop and discards its caller's compiled code, and these are first used in a surge.
+    private final Supplier<RecordBuffer> chunkAllocator = () -> RecordCache.allocateChunk(getChunkLength());
+    private final Consumer<RecordBuffer> chunkHandler = this::onChunkAllocated;
+
     private long firstChunkIndex;
     private int usedChunkCount;
     private boolean resizing;
@@ -104,10 +111,7 @@ final class GrowableCache implements RecordCache {
         int chunkCount = usedChunkCount + spareChunks.size();
         if (spareChunks.size() < SPARE_CHUNK_COUNT) {
             resizing = true;
-            worker.submit(() -> RecordCache.allocateChunk(chunkLength), chunk -> {
-                spareChunks.push(chunk);
-                resizing = false;
-            });
+            worker.submit(chunkAllocator, chunkHandler);
         } else if (chunkCount > minChunkCount && spareChunks.size() > 2 * SPARE_CHUNK_COUNT) {
             resizing = true;
             RecordBuffer chunk = spareChunks.removeLast();
@@ -124,6 +128,11 @@ final class GrowableCache implements RecordCache {
         reset(0);
         spareChunks.forEach(this::freeChunk);
         spareChunks.clear();
+    }
+
+    private void onChunkAllocated(RecordBuffer chunk) {
+        spareChunks.push(chunk);
+        resizing = false;
     }
 
     private void recycleChunks(long endPosition, long writtenPosition) {

@@ -13,7 +13,6 @@ import com.wakefield.wex.transport.disk.Disk;
 import com.wakefield.wex.transport.disk.DiskFile.WriteMode;
 import com.wakefield.wex.transport.node.BackgroundFailures;
 import java.nio.ByteBuffer;
-import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 
 /**
@@ -212,13 +211,29 @@ public final class OutputLog extends CachedLog implements OutputAppender {
         }
         if (nowNs - evictionNs < MAX_EVICTION_INTERVAL_NS) {
             // An eviction skips dirty pages, so the end of the previous segment needs another.
-            Stream.of(Math.max(0, evictionPosition - 2 * EVICTION_INTERVAL_BYTES), submittedPosition)
-                    .map(getDirectory()::getRawName)
-                    .distinct()
-                    .forEach(name ->
-                            writeWorker.execute(() -> getDirectory().getDisk().evictFromCache(name)));
+            writeWorker.execute(
+                    new Eviction(Math.max(0, evictionPosition - 2 * EVICTION_INTERVAL_BYTES), submittedPosition));
         }
         evictionPosition = submittedPosition;
         evictionNs = nowNs;
+    }
+
+    /** Evicts the segments of two positions. A lambda would be linked on the loop, at the start of a surge. */
+    private final class Eviction implements Runnable {
+        private final String firstName;
+        private final String lastName;
+
+        Eviction(long firstPosition, long lastPosition) {
+            firstName = getDirectory().getRawName(firstPosition);
+            lastName = getDirectory().getRawName(lastPosition);
+        }
+
+        @Override
+        public void run() {
+            getDirectory().getDisk().evictFromCache(firstName);
+            if (!lastName.equals(firstName)) {
+                getDirectory().getDisk().evictFromCache(lastName);
+            }
+        }
     }
 }
