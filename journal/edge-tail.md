@@ -59,6 +59,17 @@ So it halved the edge's p99 on a quiet host, and cost 0.15 ms of the median. A r
 
 The policy now has the original slice of 25 µs, 140 µs for links, and the last order.
 
+## The number of gateways
+
+The surge of 20 s on 32 cores, alternated and unchecked (1d513bad, which also has the faster syncs).
+
+| Gateways | p50 / p99, ms | Busy, % | Busy cores | Cores stolen |
+|---|---|---|---|---|
+| **8** | 2.67 / 11.3, 1.86 / 4.28, 1.84 / 4.40 | 0.23, 0, 0 | 27.5, 27.3, 26.9 | 0.40, 0.02, 0.01 |
+| 7 | 2.19 / 5.20, 1.93 / 4.76, 1.80 / 4.76 | 0.0004, 0.0003, 0 | 25.5, 25.8, 25.0 | 0.04, 0.01, 0.00 |
+
+The single runs above had suggested that seven were as fast. They save 1.7 cores and add 0.4 ms to the p99, so the default stays at eight.
+
 ## Sleeping between batches
 
 An idle loop under load slept for 50 µs. On these virtual CPUs, about 20 such sleeps a second ended over 0.4 ms late, 1.5% of the time. In the second run above, the fourth variant had a p99 of 2,897 instead of 4,270 if neither gateways nor

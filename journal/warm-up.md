@@ -73,9 +73,14 @@ Neither test shows that a given host finishes its warm-up in time.
 
 The compilers still took 0.4 cores in a surge's peak, 0.02 per process. The guess was discarded code, but the logs of two half surges had one discarded method in all nodes together.
 The rest was the promotion of methods that run once per iteration, entry or sync: 33 to 40 in a gateway and 83 to 111 in a replica, which already ran as compiled code. Most reach their threshold in the first seconds at the normal rate.
-Two things did stop a loop:
+These did stop a loop:
 
 | Cause | Measured | Change |
 |---|---|---|
 | The first scrape linked a gateway's ranking of members and symbols | One task of about 10 ms in every gateway at once | The warm-up scrapes its nodes four times a second |
 | The `ICBufferFull` safepoint | Once in 6 of 11 nodes, for 0.2 to 3.1 ms | `InlineCacheBufferSize=512k`, which later updates of JDK 17 have |
+| Lambdas of the output log's eviction and of its cache's growth, which only a long surge reaches | Three discarded methods in each replica, as the peak began | They are a class and two fields. The next run discarded none, and had no such safepoint |
+
+Any new lambda on a loop can bring the last cause back, and no test finds it. Java 17 has no public way to link a call site without running it. `OrderIdIndexer` and `SegmentCompressor` still link theirs on the loop, once.
+
+With 13 nodes starting on 16 CPUs, a replica's or gateway's warm-up delivers only 17,000 to 79,000 reports before its timeout. Files in memory gave 1.5 times as many as a disk, so the limit is mostly CPU time, not syncs.

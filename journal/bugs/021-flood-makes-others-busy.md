@@ -54,6 +54,9 @@ Pacing only sessions with over 8,000 waiting inputs was built first, and left on
 | Before | 1,514, 958 | 2,120, 1,257 | 0, 0 | 2.2 and 2.6 million |
 | After | 159, 127 | 546, 411 | 0.2, in one iteration of 10 ms; 0 | 540,000 |
 
+With five nodes and the clients on four CPUs, that member had 18 and 41% busy replies before, and 9 and 5% after, against 0 to 1% without a flood. Another run had 25 and 9% after.
+Those remaining refusals are for the deadline of 5 ms, with iterations of up to 48 ms. The likely cause is that replicating the flood saturates the four CPUs; that was not confirmed.
+
 **Second test.** `CancelFloodTest.shouldRefuseNoOtherMembersOrdersWhileAFlooderReadsIrregularly` had 14 refusals of 400, and has none.
 
 **Second cost.** A session that cancels 50,000 resting orders one by one needs 96 ms in one partition, and its new orders are busy meanwhile. A mass cancel counts as one cancel.

@@ -35,7 +35,7 @@ final class GrowableCache implements RecordCache {
     private final Deque<RecordBuffer> spareChunks = new ArrayDeque<>();
 
     // A lambda's first use stops the loop and discards its caller's compiled code, and these are first used in a surge.
-    private final Supplier<RecordBuffer> chunkAllocator = () -> RecordCache.allocateChunk(getChunkLength());
+    private final Supplier<RecordBuffer> chunkAllocator = this::allocateSpareChunk;
     private final Consumer<RecordBuffer> chunkHandler = this::onChunkAllocated;
 
     private long firstChunkIndex;
@@ -128,6 +128,10 @@ final class GrowableCache implements RecordCache {
         reset(0);
         spareChunks.forEach(this::freeChunk);
         spareChunks.clear();
+    }
+
+    private RecordBuffer allocateSpareChunk() {
+        return RecordCache.allocateChunk(chunkLength);
     }
 
     private void onChunkAllocated(RecordBuffer chunk) {
