@@ -22,6 +22,7 @@ final class SimulatedSocket implements Socket, SimulatedChannel {
     private boolean established;
     private boolean endOfStream;
     private boolean closed;
+    private long lastEmptyNs = Long.MIN_VALUE;
     private boolean aborted;
     private boolean readInterest = true;
     private boolean writeInterest;
@@ -113,6 +114,11 @@ final class SimulatedSocket implements Socket, SimulatedChannel {
     }
 
     @Override
+    public long getLastEmptyNs() {
+        return lastEmptyNs;
+    }
+
+    @Override
     public boolean isConnecting() {
         return !established && failure == null;
     }
@@ -184,6 +190,9 @@ final class SimulatedSocket implements Socket, SimulatedChannel {
         if (closed) {
             sendReset();
         } else if (!aborted && !requireNonNull(peer).aborted) {
+            if (input.getReadableLength() == 0) {
+                lastEmptyNs = selector.findLastReadinessSampleNs();
+            }
             input.markArrived(length);
             wakeIfReady();
         }
