@@ -45,12 +45,6 @@ public final class EventLoop implements AutoCloseable {
     /** Ten times a busy loop's usual iteration. Input waits for up to two iterations at each node. */
     private static final long MAX_TIMELY_ITERATION_NS = MICROSECONDS.toNanos(300);
 
-    /** An iteration that outlasts this samples which sockets have input, and so dates its arrival this closely. */
-    private static final long READINESS_INTERVAL_NS = MICROSECONDS.toNanos(400);
-
-    /** Many times a ready socket's cost in a sample. */
-    private static final long READINESS_INTERVAL_NS_PER_SOCKET = MICROSECONDS.toNanos(3);
-
     private static final long POLLING = Long.MAX_VALUE;
 
     private final Platform platform;
@@ -87,7 +81,6 @@ public final class EventLoop implements AutoCloseable {
     private long completePollNs;
 
     private long previousPollNs;
-    private long readinessDueNs = Timer.NEVER;
     private @Nullable NodeIdentity nodeIdentity;
 
     public EventLoop(Platform platform) {
@@ -116,7 +109,7 @@ public final class EventLoop implements AutoCloseable {
 
     /**
      * While {@code mayReceiveOrders} holds, makes an idle loop wake so often that {@link #getEarliestArrivalNs} misses
-     * no pause of over 1.5 ms. Also makes long iterations {@linkplain Network#sampleReadiness sample} the sockets.
+     * no pause of over 1.5 ms.
      */
     public void enablePauseDetection(BooleanSupplier mayReceiveOrders) {
         pauseDetectionCondition = mayReceiveOrders;
@@ -310,7 +303,6 @@ public final class EventLoop implements AutoCloseable {
             refreshTime();
         }
         workCount += flushOutputs();
-        readinessDueNs = Timer.NEVER;
         if (workCount > 0) {
             stageLatencies.record(Stage.ITERATION, nowNs - workStartNs);
         }
@@ -336,10 +328,6 @@ public final class EventLoop implements AutoCloseable {
         if (workStartNs == POLLING) {
             workStartNs = nowNs;
             runningClock.addSleepTime(getSleptNs());
-            readinessDueNs = pauseDetectionCondition == null ? Timer.NEVER : nowNs + READINESS_INTERVAL_NS;
-        } else if (nowNs >= readinessDueNs) {
-            int readyCount = network.sampleReadiness(nowNs);
-            readinessDueNs = nowNs + READINESS_INTERVAL_NS + readyCount * READINESS_INTERVAL_NS_PER_SOCKET;
         }
         runningClock.advanceTo(nowNs);
         return nowNs;

@@ -77,16 +77,6 @@ public interface Network {
      */
     int poll(long timeoutNs);
 
-    /**
-     * Notes which sockets have input, for {@link Socket#getLastEmptyNs}, and runs no callback. A callback may call this.
-     * Returns the number of ready sockets, on which its cost depends.
-     *
-     * @param nowNs a monotonic time that is not after this call
-     */
-    default int sampleReadiness(long nowNs) {
-        return 0;
-    }
-
     /** Makes the current or next {@link #poll} return without waiting. Any thread may call this. */
     void wakeUp();
 }

@@ -49,13 +49,5 @@ public interface Socket {
         return Integer.MAX_VALUE;
     }
 
-    /**
-     * Returns the time of the last {@link Network#sampleReadiness} before this socket was first seen readable since its
-     * last read. If that read emptied it and it was watched since, its input is younger.
-     */
-    default long getLastEmptyNs() {
-        return Long.MIN_VALUE;
-    }
-
     void close();
 }

@@ -7,7 +7,6 @@ import com.wakefield.wex.transport.datagram.DatagramSocket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.agrona.collections.LongArrayQueue;
 
 /** The open sockets of one {@link SimulatedProcess}. It reports those that are ready in random order. */
 final class SimulatedSelector implements Network {
@@ -15,8 +14,6 @@ final class SimulatedSelector implements Network {
     private final SimulatedProcess process;
     private final List<SimulatedChannel> channels = new ArrayList<>();
     private final List<SimulatedChannel> readyChannels = new ArrayList<>();
-    private final LongArrayQueue readinessSamplesNs = new LongArrayQueue();
-    private long lastReadinessSampleNs = Long.MIN_VALUE;
 
     SimulatedSelector(Simulation simulation, SimulatedProcess process) {
         this.simulation = simulation;
@@ -57,22 +54,6 @@ final class SimulatedSelector implements Network {
         }
         readyChannels.forEach(SimulatedChannel::dispatchEvents);
         return readyChannels.size();
-    }
-
-    /** The iteration's clock is ahead of the simulation, so each socket evaluates the samples when its input arrives. */
-    @Override
-    public int sampleReadiness(long nowNs) {
-        readinessSamplesNs.addLong(nowNs);
-        return readyChannels.size();
-    }
-
-    /** Returns the last sample's time that the simulation has reached. */
-    long findLastReadinessSampleNs() {
-        long nowNs = process.getLoop().getClock().getMonotonicNs() - process.getCpuTimeNs();
-        while (!readinessSamplesNs.isEmpty() && readinessSamplesNs.peekLong() <= nowNs) {
-            lastReadinessSampleNs = readinessSamplesNs.removeLong();
-        }
-        return lastReadinessSampleNs;
     }
 
     @Override

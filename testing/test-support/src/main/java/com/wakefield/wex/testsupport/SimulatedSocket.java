@@ -22,7 +22,6 @@ final class SimulatedSocket implements Socket, SimulatedChannel {
     private boolean established;
     private boolean endOfStream;
     private boolean closed;
-    private long lastEmptyNs = Long.MIN_VALUE;
     private boolean aborted;
     private boolean readInterest = true;
     private boolean writeInterest;
@@ -114,11 +113,6 @@ final class SimulatedSocket implements Socket, SimulatedChannel {
     }
 
     @Override
-    public long getLastEmptyNs() {
-        return lastEmptyNs;
-    }
-
-    @Override
     public boolean isConnecting() {
         return !established && failure == null;
     }
@@ -190,9 +184,6 @@ final class SimulatedSocket implements Socket, SimulatedChannel {
         if (closed) {
             sendReset();
         } else if (!aborted && !requireNonNull(peer).aborted) {
-            if (input.getReadableLength() == 0) {
-                lastEmptyNs = selector.findLastReadinessSampleNs();
-            }
             input.markArrived(length);
             wakeIfReady();
         }

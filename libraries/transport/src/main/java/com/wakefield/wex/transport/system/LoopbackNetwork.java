@@ -60,11 +60,6 @@ public final class LoopbackNetwork implements Network {
     }
 
     @Override
-    public int sampleReadiness(long nowNs) {
-        return network.sampleReadiness(nowNs);
-    }
-
-    @Override
     public void wakeUp() {
         network.wakeUp();
     }

@@ -39,17 +39,12 @@ final class NioNetwork implements Network {
     private final ArrayDeque<Runnable> pacedTasks = new ArrayDeque<>();
     private final List<NioListener> listeners = new ArrayList<>();
     private final DescriptorBudget.Share outgoingDescriptors = DescriptorBudget.PROCESS.createShare();
-    private final Consumer<SelectionKey> marker = this::markKey;
-    private final Consumer<SelectionKey> collector = this::collectKey;
-
-    /** They are dispatched after the selection, because a callback may start another, and a selector is not reentrant. */
-    private final ArrayDeque<SelectionKey> readyKeys = new ArrayDeque<>();
+    private final Consumer<SelectionKey> dispatcher = this::dispatchKey;
 
     private Runnable dispatchListener = () -> {};
     private ListenerObserver listenerObserver = ListenerObserver.NONE;
     private SendQueueReader sendQueueReader = SendQueueReader.PORTABLE;
     private int maxLoginsPerPoll = DEFAULT_MAX_LOGINS_PER_POLL;
-    private long readinessSampleNs = Long.MIN_VALUE;
 
     NioNetwork(HostResolver resolver) {
         this.resolver = resolver;
@@ -145,21 +140,14 @@ final class NioNetwork implements Network {
         for (int index = 0; index < taskCount; index++) {
             pacedTasks.remove().run();
         }
-        readyKeys.clear();
-        int readyCount = selectKeys(collector, connectCount + taskCount > 0 ? 0 : timeoutNs);
-        for (SelectionKey key = readyKeys.poll(); key != null; key = readyKeys.poll()) {
-            dispatchKey(key);
+        try {
+            if (timeoutNs <= TIMER_SLACK_NS || connectCount + taskCount > 0) {
+                return connectCount + taskCount + selector.selectNow(dispatcher);
+            }
+            return selectWithin(timeoutNs);
+        } catch (IOException e) {
+            throw new UncheckedIOException("select failed", e);
         }
-        return connectCount + taskCount + readyCount;
-    }
-
-    @Override
-    public int sampleReadiness(long nowNs) {
-        int readyCount = selector.isOpen() ? selectKeys(marker, 0) : 0;
-        if (readyCount < MAX_READY_COUNT) {
-            readinessSampleNs = nowNs;
-        }
-        return readyCount;
     }
 
     @Override
@@ -215,40 +203,19 @@ final class NioNetwork implements Network {
         }
     }
 
-    private void markKey(SelectionKey key) {
-        if (key.attachment() instanceof NioSocket socket && key.isReadable()) {
-            socket.markReadable(readinessSampleNs);
-        }
-    }
-
-    private void collectKey(SelectionKey key) {
-        markKey(key);
-        readyKeys.add(key);
-    }
-
     private void dispatchKey(SelectionKey key) {
-        if (key.isValid()) {
-            dispatchListener.run();
-            ((Runnable) key.attachment()).run();
-        }
+        dispatchListener.run();
+        ((Runnable) key.attachment()).run();
     }
 
-    private int selectKeys(Consumer<SelectionKey> action, long timeoutNs) {
-        try {
-            return timeoutNs <= TIMER_SLACK_NS ? selector.selectNow(action) : selectWithin(action, timeoutNs);
-        } catch (IOException e) {
-            throw new UncheckedIOException("select failed", e);
-        }
-    }
-
-    private int selectWithin(Consumer<SelectionKey> action, long timeoutNs) throws IOException {
+    private int selectWithin(long timeoutNs) throws IOException {
         long timeoutMs = (timeoutNs - 1) / NANOS_PER_MILLI + 1;
         if (timeoutMs * NANOS_PER_MILLI - timeoutNs <= TIMER_SLACK_NS) {
-            return selector.select(action, timeoutMs);
+            return selector.select(dispatcher, timeoutMs);
         }
         wakeUpTimer.schedule(timeoutNs - TIMER_SLACK_NS);
         try {
-            return selector.select(action, timeoutMs);
+            return selector.select(dispatcher, timeoutMs);
         } finally {
             wakeUpTimer.cancel();
         }

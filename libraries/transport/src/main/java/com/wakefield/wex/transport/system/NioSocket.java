@@ -39,8 +39,6 @@ final class NioSocket implements Socket, Runnable {
     private int remainingPacedReadCount;
     private DescriptorBudget.@Nullable Share descriptors;
     private SendQueueReader sendQueueReader = SendQueueReader.PORTABLE;
-    private long lastEmptyNs = Long.MIN_VALUE;
-    private boolean wasSeenReadable;
     private boolean isolated;
     private boolean readQueued;
     private boolean lingers;
@@ -117,19 +115,6 @@ final class NioSocket implements Socket, Runnable {
         isolated = false;
     }
 
-    /** A selection has found this socket readable. {@code sampleNs} is the time of the last complete sample before it. */
-    void markReadable(long sampleNs) {
-        if (!wasSeenReadable) {
-            wasSeenReadable = true;
-            lastEmptyNs = sampleNs;
-        }
-    }
-
-    @Override
-    public long getLastEmptyNs() {
-        return lastEmptyNs;
-    }
-
     /** Handles the selection of this socket's key. */
     @Override
     public void run() {
@@ -175,7 +160,6 @@ final class NioSocket implements Socket, Runnable {
 
     @Override
     public int read(ByteBuffer destination) throws IOException {
-        wasSeenReadable = false;
         return isConnecting() ? 0 : getChannel().read(destination);
     }
 

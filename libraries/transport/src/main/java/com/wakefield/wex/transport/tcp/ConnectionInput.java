@@ -84,7 +84,6 @@ public final class ConnectionInput {
     /** Reads the socket, and passes each complete frame to the handler. */
     public void readFrames() throws IOException {
         long startNs = loop.refreshTime();
-        arrivalEstimator.onReadable(socket);
         int readCount = 0;
         do {
             frameReader.readFrames(socket, partialFrame, this);

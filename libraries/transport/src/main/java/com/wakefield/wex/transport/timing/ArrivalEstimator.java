@@ -73,13 +73,6 @@ public final class ArrivalEstimator {
         this.loop = loop;
     }
 
-    /** Call this when {@code socket} is reported readable, before any other method. */
-    public void onReadable(Socket socket) {
-        if (!hasUnreadInput) {
-            onEmpty(Math.max(socket.getLastEmptyNs(), loop.getEarliestArrivalNs()));
-        }
-    }
-
     /**
      * Call this for each read of {@code length} bytes, with {@link EventLoop#refreshTime} before the read and this
      * method after it. A read that has {@code filledBuffer} may have left input behind.

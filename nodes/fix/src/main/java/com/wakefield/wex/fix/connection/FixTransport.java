@@ -128,7 +128,6 @@ public final class FixTransport implements ByteConnection.Handler {
 
     @Override
     public int getMaxReadLength() {
-        arrivalEstimator.onReadable(socket);
         loop.refreshTime();
         int length = reader == null ? INPUT_CAPACITY : reader.startRead(hasBacklog());
         if (length == 0) {
