@@ -54,7 +54,7 @@ Those are means of four gateways, from the start of the first such iteration. Th
 | Kernel receive timestamps | A read reports its last segment's time, and the kernel merges queued segments. On loopback they showed 79,000 of 148,000 waits over 5 ms. They would accept late orders, and Java needs native code for them | No |
 | Draining each socket into a buffer of the node | It would make only backlogs over 32 KiB exact. On loopback those were 22 to 29% of the socket's bounds over 5 ms, and most had really waited that long. The rules for input that waits at the sender would stay | Not built |
 | Counting the unread length | It existed, but moved only the queue limit's start. That was [bug 1012](bugs/1012-deadline-in-a-socket-that-is-never-empty.md) | Yes |
-| A poll without reads every 0.4 ms of a long iteration | It dates a socket's first input, but a sample takes 20 to 55 µs. In four runs with periods switched on one machine, the socket's bounds over 5 ms fell from 1.5-2.6 times the true number to 1.5-2.1, but the true number rose in three. On small machines it gave 1.25 against 1.22% over 5 ms (± 0.17). PEEKCOMMIT has it | No |
+| A poll without reads every 0.4 ms of a long iteration | It dates a socket's first input, but a sample takes 20 to 55 µs. In four runs with periods switched on one machine, the socket's bounds over 5 ms fell from 1.5-2.6 times the true number to 1.5-2.1, but the true number rose in three. On small machines it gave 1.25 against 1.22% over 5 ms (± 0.17). | No |
 | Read slices of 2 ms; reads of 16 KiB; reports in slices of 16 KiB | Switched every 200 ms on small machines: 1.02 against 0.86%, 0.89 against 0.98%, and 0.81 against 1.07% of the requests over 5 ms, each ± 0.17. With the last, probes' replies probably waited behind reports: refusals for a stall rose severalfold | No |
 
 So `ArrivalEstimator` stays. Its rules cover input that waits at the sender, which no measurement at the receiver can see. Only a sender's own times replace them, and FIX has none.
@@ -78,4 +78,4 @@ They are then a part of its speed, and an overload would queue for 6 ms while `q
 
 ## Half the surge on small machines
 
-RESULTS
+The series is in progress.
