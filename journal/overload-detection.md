@@ -35,7 +35,33 @@ The first guess, that orders which wait for a sync fill the window, was wrong: t
 - From 4 ms of that queue, the gateways stop forwarding, and refuse what has waited 1 ms. That is cheaper than a refusal by the primary, which takes the matcher's time too.
 - An overload begins at the first queue after the gateway's load has *risen*. A pause anywhere leaves the mean load as it was, and a member's burst only makes up for its silence.
 - Otherwise it begins after 15 ms net near the limit. For 100 ms the target queue is then 2.5 ms instead of 1.5, unless the primary refuses orders.
-- It ends when the window has had room for over a quarter of the time.
+- It ends when the window has had room for over a quarter of the time. For the next 100 ms, 3 ms near the limit restart it.
+
+## Gain
+
+`benchmarks/surge-costs 1500000 20` on 32 cores with 3% withheld, alternated and unchecked. d2780b97 lacks only the faster restart.
+
+| | Steal, cores | Busy, % | p50, ms | Cancels' p99, ms | Thousands refused for a window or a stall |
+|---|---|---|---|---|---|
+| 5cac8946 | 0.82, 0.26, 0.10 | 1.92, 0.48, 0.59 | 4.7, 3.1, 3.1 | 27, 17, 18 | 105, 13, 2.2 |
+| d2780b97 | 0.23, 0.01, 0.03 | 0.71, 0.38, 0.34 | 3.3, 2.5, 2.6 | 18, 16, 16 | 2.6, 1.6, 0.3 |
+
+The second build had less steal in each pair, so the totals overstate its gain. **The goal of 0.1% is missed.** Of the remaining counted refusals, 55% waited in a gateway's socket, 20% before the primary, 16% in the primary's socket and 8% for the matcher.
+A first version, with one target and without the primary's refusals as a sign, gained nothing on a contended host: 3.3, 3.6 and 0.7% against 5.4, 2.7 and 1.6%.
+
+Simulated with three gateways on short links, at 2,200 orders/ms: 829 instead of 697 accepted per ms. The added delay at p99 fell from 14.5 to 7.2 ms in the first 100 ms, and from 11.8 to 6.7 later.
+
+Real overloads of one partition with 300 sessions, on a contended host. Each figure is one unchecked run of 5 s. The generator was up to 3 s late, so the latencies say little.
+
+| Offered per second | Measure | 5cac8946 | d2780b97 | With the faster restart |
+|---|---|---|---|---|
+| 1.4 million | Took effect, millions a second | 1.19, 0.84 | 1.23, 0.93 | 0.86 |
+| 4 million | The same | 1.24, 0.92 | 1.21, 1.03 | 0.94 |
+| | Cancels' p99, s | 0.95, 3.1 | 0.39, 1.1 | 2.9 |
+| 400,000, and a flood of 1.5 million | Thousands that the primary refused for its socket or before it | 430, 762 | 1,518, 847 | 286 |
+
+So an overload keeps the throughput of a load just above the capacity, but **a cancels' p99 of 50 ms is not shown, nor that a flood spares the others.** Where the generator nearly kept up, the others' rate fell short by 0.6 to 0.8%, before and after these changes.
+Sessions get equal shares of a window, so a large session whose cancels alone exceed its share queues them. The gateways' shares converge slowly too: 130 to 390 inputs per ms were seen side by side.
 
 ## What failed
 
@@ -51,5 +77,6 @@ Simulated with three gateways, in percent busy. "Noisy" is 3% withheld at 650 or
 - **Credits from the matcher's backlog alone** were not built beyond the third row. A sequencer, a link or the reports' path can be the bottleneck too, so they would need the window beside them.
 - **The stated queue alone misses overloads.** It is the wait of a link's newest order, and the primary refuses the oldest. At 850 orders/ms it refused 27 to 36% for long periods, against 17%. So its refusals remain a sign.
 - **A false overload must end quickly.** With one forced every 100 ms on small machines, ending it after 10 ms without a queue refused 21%, and ending it by the window's room 2.9%.
+- **It must also restart quickly.** In a flood, many overloads lasted only 20 ms, and before each the primary refused orders for 15 ms. The faster restart took the simulated refusals at 850 orders/ms from 24 to 17%, and changed nothing at 780.
 - **A gateway that limits alone is starved.** In the full surge on a contended host, some ran at half their load for 200 to 450 ms, because the others kept a queue of 2 ms. Hence the higher target.
   Using it after every pause lowered the accepted orders of a lasting overload by up to 40%.

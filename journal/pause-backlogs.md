@@ -65,6 +65,8 @@ which includes the member's flush interval and jitter. Recording the socket's un
 
 ## The window
 
+The rules for when it closes have [since been replaced](overload-detection.md).
+
 A refusal costs the primary nearly as much as an acceptance. So near the capacity, one millisecond too much in its queue refuses many milliseconds of orders, and only a gateway can end that.
 But a limit on a jittery path leaves the partition idle for a round trip or two, so it must not begin needlessly.
 

@@ -11,7 +11,7 @@ in a lasting overload on short links. What remains:
 
 - At a saturated gateway, an order may wait 5 ms in its socket, and its answer then waits for further iterations: 5 to 9 ms in all.
 - Until the first answer shows a queue, the gateway forwards 4,000 inputs per ms. From three times the capacity, those are acknowledged 6 to 13 ms late.
-- After a recent pause, the window [waits for 5 ms of refusals](../pause-backlogs.md#the-window) before it limits anything.
+- Within 30 ms of a pause, or if the load has not risen, the window [waits for 15 ms near the limit](../overload-detection.md) before it limits anything.
 
 Three changes were tried for the saturated gateway, in the simulator at 2 and 3 times its capacity:
 

@@ -24,6 +24,9 @@ final class OverloadDetector {
     /** Below the capacity, jitter alone fills a small window for about half of the time. */
     private static final int FREE_WINDOW_WEIGHT = 3;
 
+    /** A sender's pause ends an overload too. Soon afterwards, a queue shows one this many times faster. */
+    private static final int RECURRENCE_WEIGHT = 5;
+
     /** Replicas acknowledge at least this often. A longer silence shows no overload. */
     private static final long MAX_SAMPLE_NS = MILLISECONDS.toNanos(2);
 
@@ -36,6 +39,7 @@ final class OverloadDetector {
     private long sampleEndNs;
     private long pauseEndNs = Long.MIN_VALUE;
     private long backlogEndNs;
+    private long recurrenceEndNs = Long.MIN_VALUE;
     private int sampleCost;
     private double meanCostPerNs;
 
@@ -81,8 +85,11 @@ final class OverloadDetector {
         long sampleNs = Math.min(elapsedNs, MAX_SAMPLE_NS);
         if (isOverloaded) {
             setOverloadNs(overloadNs + (isRefusing || isFull ? sampleNs : -FREE_WINDOW_WEIGHT * sampleNs));
+            recurrenceEndNs = nowNs + MAX_BACKLOG_DURATION_NS;
         } else {
-            setOverloadNs(overloadNs + (isRefusing || queuedNs > OrderLimits.MAX_BACKLOG_NS ? sampleNs : -sampleNs));
+            int weight = nowNs < recurrenceEndNs ? RECURRENCE_WEIGHT : 1;
+            boolean isNearLimit = isRefusing || queuedNs > OrderLimits.MAX_BACKLOG_NS;
+            setOverloadNs(overloadNs + (isNearLimit ? weight * sampleNs : -sampleNs));
             backlogEndNs = nowNs + MAX_BACKLOG_DURATION_NS;
         }
     }
