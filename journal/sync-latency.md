@@ -74,20 +74,23 @@ but a handle that is opened early can outlive its name, so it was not built.
 
 ## What remains
 
-Temporary counters took each entry's age in the backups, in µs since its timestamp. Half the surge on 16 CPUs, without steal, with variants switched every 0.35 s; medians of six or seven slices:
+Temporary counters took each entry's age in the backups, in µs since its timestamp. The full surge without derived writes, 28 s, unchecked and without steal, with variants switched every 0.35 s. Each cell is the median of three runs.
+Over all variants, the runs' cancels had a p50 of 1.9 to 2.0 ms and a p99 of 4.4 to 5.3, and 0.084, 0.002 and 0.002% were busy.
 
 | Variant | Received | Write starts | Written | Synced | Known as saved | Applied |
 |---|---|---|---|---|---|---|
-| **As chosen** | 35 | 145 | 245 | 355 | 375 | 455 |
-| Its p99 | 195 | 525 | 705 | 885 | 905 | 1,025 |
-| A second CPU for the writers | 35 | 155 | 265 | 375 | 415 | 495 |
-| A polling thread keeps the interrupt's CPU from halting | 35 | 145 | 235 | 315 | 355 | 425 |
-| Backups apply slices of 2 KiB instead of 4 | 35 | 145 | 255 | 355 | 400 | 475 |
-| Entries and acknowledgements bypass the flush policy | 35 | 155 | 270 | 360 | 400 | 490 |
-| The primary pauses for 1 ms after each sync | 40 | 140 | 230 | 330 | 425 | 515 |
+| **As chosen** | 55 | 275 | 455 | 705 | 785 | 905 |
+| Its p99 | 295 | 1,115 | 1,355 | 1,835 | 1,745 | 1,925 |
+| A second CPU for the writers | 55 | 285 | 455 | 755 | 815 | 935 |
+| Writers on any CPU that is not dedicated | 50 | 310 | 520 | 795 | 885 | 1,015 |
+| A polling thread keeps the interrupt's CPU from halting | 55 | 265 | 445 | 685 | 745 | 865 |
+| Backups apply slices of 1 KiB instead of 4 | 55 | 275 | 455 | 705 | 775 | 885 |
+| Entries and acknowledgements bypass the flush policy | 55 | 295 | 475 | 715 | 795 | 925 |
+| As chosen, at half the surge on 16 CPUs (one run) | 35 | 145 | 245 | 355 | 375 | 455 |
+| The same, and the primary pauses for 1 ms after each sync | 40 | 140 | 230 | 330 | 425 | 515 |
 
-Only polling gains, and 20 µs do not pay for a core. What is left is two round trips to the device, and half as much for the sync in progress. A profile of the journal CPU is mostly the notifications of the
-hypervisor, interrupts and context switches; no Java method has over 0.3%. Only a disk with FUA or without a volatile cache would save a round trip.
+Polling gains 20 to 100 µs, which does not pay for a core. A write and its flush take 430 µs, where the floor's take 320 to 400, and an entry waits half as long for the sync in progress. Messages and event loops add 135.
+A profile of the journal CPU is mostly notifications of the hypervisor, interrupts and context switches. What stands in the way is the device, which six replicas share, and which needs two round trips without FUA.
 
-With two journal CPUs, a pause of either stops every replica of the host, where before only the interrupt's did. With 3% of the CPU time withheld, two partitions on 16 CPUs and a disk that others used,
-entries were saved after 2,345 µs, and 2.3% after more than 8 ms. Writers that could move to any undedicated CPU had 2,120 µs and 2.8%. That is one run.
+**A cost.** A pause of the writers' CPU stops every replica of the host, as before only one of the interrupt's CPU did. With 3% of the CPU time withheld, 1.0, 1.0 and 1.3% of the entries took over 8 ms to be saved,
+against 0.7, 0.6 and 0.9% with writers that can move. Those had medians 90 to 155 µs higher. The gateways' `order` p99 was 10.8 to 11.1 ms against 10.2 to 11.7, so the pinning stays.
