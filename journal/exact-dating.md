@@ -54,7 +54,7 @@ Those are means of four gateways, from the start of the first such iteration. Th
 | Kernel receive timestamps | A read reports its last segment's time, and the kernel merges queued segments. On loopback they showed 79,000 of 148,000 waits over 5 ms. They would accept late orders, and Java needs native code for them | No |
 | Draining each socket into a buffer of the node | It would make only backlogs over 32 KiB exact. On loopback those were 22 to 29% of the socket's bounds over 5 ms, and most had really waited that long. The rules for input that waits at the sender would stay | Not built |
 | Counting the unread length | It existed, but moved only the queue limit's start. That was [bug 1012](bugs/1012-deadline-in-a-socket-that-is-never-empty.md) | Yes |
-| A poll without reads every 0.4 ms of a long iteration | It dates a socket's first input, but a sample takes 20 to 55 µs. In four runs with periods switched on one machine, the socket's bounds over 5 ms fell from 1.5-2.6 times the true number to 1.5-2.1, but the true number rose in three. On small machines it gave 1.25 against 1.22% over 5 ms (± 0.17). | No |
+| A poll without reads every 0.4 ms of a long iteration | It dates a socket's first input, but a sample takes 20 to 55 µs. In four runs with periods switched on one machine, the socket's bounds over 5 ms fell from 1.5-2.6 times the true number to 1.5-2.1, but the true number rose in three. On small machines it gave 1.25 against 1.22% over 5 ms (± 0.17). bc402a23 has it | No |
 | Read slices of 2 ms; reads of 16 KiB; reports in slices of 16 KiB | Switched every 200 ms on small machines: 1.02 against 0.86%, 0.89 against 0.98%, and 0.81 against 1.07% of the requests over 5 ms, each ± 0.17. With the last, probes' replies probably waited behind reports: refusals for a stall rose severalfold | No |
 
 So `ArrivalEstimator` stays. Its rules cover input that waits at the sender, which no measurement at the receiver can see. Only a sender's own times replace them, and FIX has none.
@@ -78,4 +78,19 @@ They are then a part of its speed, and an overload would queue for 6 ms while `q
 
 ## Half the surge on small machines
 
-The series is in progress.
+2 partitions, 4 gateways, 4 load hosts and 300 sessions, without feeds, for 25 s, alternated and unchecked. d7052dd's generator drove all three, because the releases refuse a later one.
+These machines had a least round trip of 1 ms, the first series' 3 ms, and one backup lost 0.8 to 1.6 cores. Processors and steal vary between runs.
+
+| | Busy, % | Cores stolen from the four gateways, in all | The load hosts' highest p50, ms |
+|---|---|---|---|
+| d2780b97 | 0.37, 0.16, 0.14 | 0.98, 0.67, 0.44 | 14, 11, 10 |
+| c99d415 | 0.71, 0.15, 1.57 | 0.76, 0.53, 0.27 | 14, 14, 14 |
+| d7052dd | 1.39, 1.92, 0.29 | 0.63, 0.90, 0.34 | 13, 14, 11 |
+| d2780b97 with its own generator, once | 0.49 | 0.71 | 13 |
+
+The median is a quarter of c99d415's and an eighth of d7052dd's, but the runs of one build differ by up to tenfold, and one pair with c99d415 was even. d2780b97 also has changes of the window,
+the flush policy and the matcher, which this series does not separate. Two earlier runs were set aside when the series was restarted. In d2780b97's, with 6.2%, the logins began before one gateway was ready, so another carried two load hosts.
+In c99d415's, with 6.3%, a gateway lost 1.6 cores.
+
+**What remains.** 53% of the refusals were for a gateway's socket, 23% for its deadline, and 17% upstream of a primary. Three quarters of the gateways' own were at the one with the largest session.
+With its own generator, a gateway sent up to 80,000 packets/s against 60,000. In the first series every build refused 10% or more of the requests at a gateway that had lost over a core.
