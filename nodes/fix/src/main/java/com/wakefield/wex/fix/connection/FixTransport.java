@@ -72,12 +72,16 @@ public final class FixTransport implements ByteConnection.Handler {
     }
 
     public void setReadScheduler(ReadScheduler scheduler) {
-        reader = scheduler.createReader();
+        reader = scheduler.createReader(() -> {
+            if (!isClosed()) {
+                arrivalEstimator.sampleUnreadBytes(socket);
+            }
+        });
     }
 
     /** Returns whether the socket holds input that has waited for longer than the queue limit. */
     public boolean hasBacklog() {
-        return connection.wasReadFull() && loop.getNowNs() - getSocketArrivalNs() > OrderLimits.MAX_QUEUED_NS;
+        return connection.wasReadFull() && loop.getNowNs() - arrivalEstimator.getArrivalNs() > OrderLimits.MAX_QUEUED_NS;
     }
 
     /** Returns the number of bytes of finished batches that the socket has not accepted yet. */
@@ -89,17 +93,17 @@ public final class FixTransport implements ByteConnection.Handler {
      * Returns the earliest time at which the current input can have reached the exchange, here or at a backup's proxy.
      */
     public long getArrivalNs() {
-        return proxyLink == null ? getSocketArrivalNs() : proxyLink.getArrivalNs();
+        return proxyLink == null ? arrivalEstimator.getArrivalNs() : proxyLink.getArrivalNs();
     }
 
     /** Returns since when the current input can have queued in the socket, less its wait in a backup's proxy. */
     public long getWaitStartNs() {
-        return arrivalEstimator.getQueueStartNs() - (proxyLink == null ? 0 : proxyLink.getQueuedNs());
+        return getSocketWaitStartNs() - (proxyLink == null ? 0 : proxyLink.getQueuedNs());
     }
 
-    /** Returns since when the input of the latest read may have waited in the socket. */
-    public long getSocketArrivalNs() {
-        return arrivalEstimator.getArrivalNs();
+    /** Returns since when the current input can have queued in the socket. */
+    public long getSocketWaitStartNs() {
+        return arrivalEstimator.getQueueStartNs();
     }
 
     public void setReadEnabled(boolean enabled) {
@@ -149,14 +153,11 @@ public final class FixTransport implements ByteConnection.Handler {
                 openProxyLink();
             }
         }
-        if (proxyLink == null) {
-            onPayload(input);
-        } else {
-            proxyLink.decodeInput(input);
-        }
+        deliverInput(input, length);
+        loop.refreshTime();
         unconsumedLength = input.remaining();
         if (reader != null) {
-            reader.finishRead(length, connection.wasReadFull(), getSocketArrivalNs());
+            reader.finishRead(length, connection.wasReadFull());
         }
     }
 
@@ -168,6 +169,21 @@ public final class FixTransport implements ByteConnection.Handler {
         if (tlsLayer != null) {
             tlsLayer.onClose();
         }
+    }
+
+    /** Passes on the {@code length} new bytes of {@code input} in parts, each with its own age. */
+    private void deliverInput(ByteBuffer input, int length) {
+        int endOffset = input.limit();
+        int remainingLength = length;
+        do {
+            remainingLength = arrivalEstimator.advanceInRead(remainingLength);
+            input.limit(endOffset - remainingLength);
+            if (proxyLink == null) {
+                onPayload(input);
+            } else {
+                proxyLink.decodeInput(input);
+            }
+        } while (remainingLength > 0 && !isClosed());
     }
 
     private void appendOutput(ByteBuffer bytes) {

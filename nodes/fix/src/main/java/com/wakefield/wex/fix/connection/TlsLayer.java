@@ -27,6 +27,7 @@ final class TlsLayer {
     private final ByteConnection.Handler handler;
     private final EmbeddedChannel channel;
     private final ByteBuffer decryptedInput;
+    private final ByteBuf undecryptedInput = Unpooled.buffer(0);
     private final ByteBuf unencryptedOutput = Unpooled.buffer(0);
     /** The channel is not thread-safe, so the event loop leaves it alone while this is set. */
     private boolean taskRunning;
@@ -74,14 +75,23 @@ final class TlsLayer {
         moveRecords();
     }
 
+    /** One read can come in several calls, of which an earlier one may have started a task. */
     void decryptInput(ByteBuffer input) {
-        runChannel(() -> channel.writeInbound(Unpooled.buffer(input.remaining()).writeBytes(input)));
-        deliverInput();
+        undecryptedInput.writeBytes(input);
+        decryptPendingInput();
     }
 
     void onClose() {
         closed = true;
         loop.execute(this::releaseChannel);
+    }
+
+    private void decryptPendingInput() {
+        if (!taskRunning && undecryptedInput.isReadable()) {
+            runChannel(() -> channel.writeInbound(undecryptedInput.copy()));
+            undecryptedInput.clear();
+            deliverInput();
+        }
     }
 
     private void deliverInput() {
@@ -132,6 +142,7 @@ final class TlsLayer {
             channel.checkException();
         });
         deliverInput();
+        decryptPendingInput();
     }
 
     private void releaseChannel() {
