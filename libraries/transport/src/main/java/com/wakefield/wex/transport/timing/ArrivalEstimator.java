@@ -45,9 +45,6 @@ public final class ArrivalEstimator {
     /** For each count of unread bytes that has not been read yet, the stream's offset after them and its time. */
     private final LongArrayQueue unreadEnds = new LongArrayQueue();
 
-    /** For each {@link #sampleUnreadBytes}, the stream's offset after those bytes, and both bounds of the later ones. */
-    private final LongArrayQueue samples = new LongArrayQueue();
-
     private long readOffset;
     private long iterationStartOffset;
 
@@ -133,39 +130,6 @@ public final class ArrivalEstimator {
             }
         }
         iterationStartOffset = readOffset;
-    }
-
-    /**
-     * Call this while {@code socket} waits to be read, and {@link #advanceInRead} after each read. Later input has not
-     * queued yet, but its sender may have held it since the socket was last empty.
-     */
-    public void sampleUnreadBytes(Socket socket) {
-        int unreadLength = socket.countUnreadBytes();
-        mayHaveOverflowed |= unreadLength >= MIN_OVERFLOW_LENGTH;
-        if (!mayHaveOverflowed) {
-            samples.addLong(readOffset + unreadLength);
-            samples.addLong(loop.getNowNs());
-            samples.addLong(loop.getNowNs() >= overflowEndNs ? queueEmptyNs : emptySinceNs);
-        }
-    }
-
-    /**
-     * Makes the bounds apply to the last {@code remainingLength} bytes of the latest read. Returns how many of those
-     * follow the next sample, and so have later bounds.
-     */
-    public int advanceInRead(int remainingLength) {
-        while (!samples.isEmpty() && samples.peekLong() <= readOffset - remainingLength) {
-            samples.removeLong();
-            queueStartNs = Math.max(queueStartNs, samples.removeLong());
-            queueEmptyNs = Math.max(queueEmptyNs, queueStartNs);
-            arrivalNs = Math.max(arrivalNs, samples.removeLong());
-            if (arrivalNs > emptySinceNs) {
-                emptySinceNs = arrivalNs;
-                backlogLength = remainingLength;
-                hasLongWait = false;
-            }
-        }
-        return samples.isEmpty() ? 0 : (int) Math.max(0, readOffset - samples.peekLong());
     }
 
     /** Call this when the loop stops polling the socket. */

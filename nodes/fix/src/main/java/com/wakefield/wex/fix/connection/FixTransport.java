@@ -72,16 +72,12 @@ public final class FixTransport implements ByteConnection.Handler {
     }
 
     public void setReadScheduler(ReadScheduler scheduler) {
-        reader = scheduler.createReader(() -> {
-            if (!isClosed()) {
-                arrivalEstimator.sampleUnreadBytes(socket);
-            }
-        });
+        reader = scheduler.createReader();
     }
 
     /** Returns whether the socket holds input that has waited for longer than the queue limit. */
     public boolean hasBacklog() {
-        return connection.wasReadFull() && loop.getNowNs() - arrivalEstimator.getArrivalNs() > OrderLimits.MAX_QUEUED_NS;
+        return connection.wasReadFull() && loop.getNowNs() - getSocketArrivalNs() > OrderLimits.MAX_QUEUED_NS;
     }
 
     /** Returns the number of bytes of finished batches that the socket has not accepted yet. */
@@ -93,17 +89,17 @@ public final class FixTransport implements ByteConnection.Handler {
      * Returns the earliest time at which the current input can have reached the exchange, here or at a backup's proxy.
      */
     public long getArrivalNs() {
-        return proxyLink == null ? arrivalEstimator.getArrivalNs() : proxyLink.getArrivalNs();
+        return proxyLink == null ? getSocketArrivalNs() : proxyLink.getArrivalNs();
     }
 
     /** Returns since when the current input can have queued in the socket, less its wait in a backup's proxy. */
     public long getWaitStartNs() {
-        return getSocketWaitStartNs() - (proxyLink == null ? 0 : proxyLink.getQueuedNs());
+        return arrivalEstimator.getQueueStartNs() - (proxyLink == null ? 0 : proxyLink.getQueuedNs());
     }
 
-    /** Returns since when the current input can have queued in the socket. */
-    public long getSocketWaitStartNs() {
-        return arrivalEstimator.getQueueStartNs();
+    /** Returns since when the input of the latest read may have waited in the socket. */
+    public long getSocketArrivalNs() {
+        return arrivalEstimator.getArrivalNs();
     }
 
     public void setReadEnabled(boolean enabled) {
@@ -153,11 +149,14 @@ public final class FixTransport implements ByteConnection.Handler {
                 openProxyLink();
             }
         }
-        deliverInput(input, length);
-        loop.refreshTime();
+        if (proxyLink == null) {
+            onPayload(input);
+        } else {
+            proxyLink.decodeInput(input);
+        }
         unconsumedLength = input.remaining();
         if (reader != null) {
-            reader.finishRead(length, connection.wasReadFull());
+            reader.finishRead(length, connection.wasReadFull(), getSocketArrivalNs());
         }
     }
 
@@ -169,21 +168,6 @@ public final class FixTransport implements ByteConnection.Handler {
         if (tlsLayer != null) {
             tlsLayer.onClose();
         }
-    }
-
-    /** Passes on the {@code length} new bytes of {@code input} in parts, each with its own age. */
-    private void deliverInput(ByteBuffer input, int length) {
-        int endOffset = input.limit();
-        int remainingLength = length;
-        do {
-            remainingLength = arrivalEstimator.advanceInRead(remainingLength);
-            input.limit(endOffset - remainingLength);
-            if (proxyLink == null) {
-                onPayload(input);
-            } else {
-                proxyLink.decodeInput(input);
-            }
-        } while (remainingLength > 0 && !isClosed());
     }
 
     private void appendOutput(ByteBuffer bytes) {

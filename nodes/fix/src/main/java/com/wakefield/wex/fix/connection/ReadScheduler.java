@@ -1,48 +1,46 @@
 package com.wakefield.wex.fix.connection;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.transport.EventLoop;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.List;
+import java.util.PriorityQueue;
 import java.util.Queue;
-import org.agrona.collections.LongArrayQueue;
+import java.util.function.LongPredicate;
 
 /**
- * Chooses the members' connections that an iteration of the event loop reads. An order waits for about three
- * iterations, so all reads share one {@link ReadQuota}, and the other input stays in its sockets.
+ * Chooses the members' connections that an iteration of the event loop reads. An order waits for about four iterations,
+ * so all reads share one time slice, and the other input stays in its sockets until it is due.
  *
- * <p>The connection that was read longest ago comes first. So a quiet one does not wait, and the others take turns, in a
- * round that lengthens with the load while its socket calls stay the same. Shortly before its turn, a connection's
- * unread bytes are counted, which shows that the orders after them can still be accepted. A connection with more input
- * than one read takes continues in a queue of its own. See journal/fix-overload.md.
+ * <p>Input whose orders can still be accepted is due on arrival. Expired input is postponed, because its refusals cost
+ * less in a larger batch, but only for as long as its cancels can wait. A connection gets at most one {@link ReadQuota}
+ * per iteration. See journal/fix-overload.md.
  */
 public final class ReadScheduler {
-    /** How long before its turn a connection's unread bytes are counted. Older orders are refused anyway. */
-    private static final long SAMPLING_HORIZON_NS = MICROSECONDS.toNanos(3_500);
+    /** Reading is about a third of a request's work. */
+    private static final long SLICE_NS = MICROSECONDS.toNanos(250);
 
-    /** Reading is about a third of a request's work. This limits a burst that the quota's recent rate does not predict. */
-    private static final long MAX_READING_NS = ReadQuota.ITERATION_NS / 3;
+    /** One connection is charged at most this much, so that even an expensive flood leaves time for the others. */
+    private static final long MAX_CHARGE_NS = SLICE_NS / 2;
 
-    private static final Comparator<Reader> MOST_RECENT_FIRST =
-            Comparator.comparingLong(reader -> -reader.lastReadNumber);
+    /** From the arrival of expired input until it is due. */
+    private static final long POSTPONEMENT_NS = MILLISECONDS.toNanos(10);
+
+    /** Input that is older has missed the target for cancels, because its session sends more than its share. */
+    private static final long MIN_FLOOD_AGE_NS = MILLISECONDS.toNanos(50);
+
+    private static final long FLOOD_LIMIT_DURATION_NS = SECONDS.toNanos(1);
 
     private final EventLoop loop;
+    private final LongPredicate isExpired;
     private final ReadQuota quota;
-    private final List<Reader> waitingReaders = new ArrayList<>();
-    private final Queue<Reader> backloggedReaders = new ArrayDeque<>();
-
-    /** Of the turns within the horizon. Their number predicts that of the next ones. */
-    private final LongArrayQueue turnTimesNs = new LongArrayQueue();
-
-    private long iterationCost = Long.MAX_VALUE;
-    private long remainingCost = Long.MAX_VALUE;
-    private long readingEndNs = Long.MAX_VALUE;
-    private long readCount;
-    private boolean saturated;
+    private final Queue<Reader> currentReaders = new ArrayDeque<>();
+    private final Queue<Reader> expiredReaders = new PriorityQueue<>(Comparator.comparingLong(reader -> reader.dueNs));
+    private long remainingSliceNs = SLICE_NS;
+    private long floodLimitEndNs = Long.MIN_VALUE;
 
     private enum State {
         IDLE,
@@ -50,88 +48,108 @@ public final class ReadScheduler {
         SELECTED
     }
 
-    public ReadScheduler(EventLoop loop) {
+    /** {@code isExpired} tests whether a large batch of orders that has waited since its argument would be refused. */
+    public ReadScheduler(EventLoop loop, LongPredicate isExpired) {
         this.loop = loop;
+        this.isExpired = isExpired;
         this.quota = new ReadQuota(loop);
-    }
-
-    /** Returns whether more connections wait than one iteration reads. */
-    public boolean isSaturated() {
-        return saturated;
     }
 
     /** Selects the reads of the next iteration. Call this once per iteration, after its poll. */
     public void selectReaders() {
-        long nowNs = loop.getRunningClock().getNowNs();
-        iterationCost = quota.getIterationCost();
-        remainingCost = iterationCost;
-        readingEndNs = Long.MAX_VALUE;
-        // One flood gets a third of an iteration. The large sessions of an overload need two thirds, or never catch up.
-        for (int count = saturated ? 2 : 1; count > 0 && !backloggedReaders.isEmpty(); count--) {
-            backloggedReaders.remove().select();
+        remainingSliceNs = SLICE_NS;
+        while (!currentReaders.isEmpty() && isExpired.test(currentReaders.element().arrivalNs)) {
+            currentReaders.remove().postpone();
         }
-        while (remainingCost > 0 && !waitingReaders.isEmpty()) {
-            waitingReaders.remove(waitingReaders.size() - 1).select();
-            turnTimesNs.addLong(nowNs);
-        }
-        saturated = !waitingReaders.isEmpty();
-        while (!turnTimesNs.isEmpty() && nowNs - turnTimesNs.peekLong() > SAMPLING_HORIZON_NS) {
-            turnTimesNs.removeLong();
-        }
-        int waitingCount = waitingReaders.size();
-        for (int index = Math.max(0, waitingCount - turnTimesNs.size()); index < waitingCount; index++) {
-            waitingReaders.get(index).sampler.run();
+        long floodChargeNs = 0;
+        while (remainingSliceNs > 0 && !(currentReaders.isEmpty() && expiredReaders.isEmpty())) {
+            Reader expired = expiredReaders.peek();
+            if (expired != null && isNext(expired, floodChargeNs)) {
+                floodChargeNs += expired.isFlood ? expired.chargeNs : 0;
+                expiredReaders.remove().select();
+            } else if (currentReaders.isEmpty()) {
+                return;
+            } else {
+                currentReaders.remove().select();
+            }
         }
     }
 
-    /** {@code sampler} counts the connection's unread bytes. */
-    Reader createReader(Runnable sampler) {
-        return new Reader(sampler);
+    /** While another connection is active, all floods together get the share of one. */
+    private boolean isNext(Reader expired, long floodChargeNs) {
+        if (expired.isFlood && loop.getNowNs() < floodLimitEndNs && floodChargeNs + expired.chargeNs > MAX_CHARGE_NS) {
+            return false;
+        }
+        return currentReaders.isEmpty() || expired.dueNs < currentReaders.element().arrivalNs;
+    }
+
+    Reader createReader() {
+        return new Reader();
     }
 
     /** The scheduling state of one connection. */
     final class Reader {
-        private final Runnable sampler;
         private State state = State.IDLE;
-        private long lastReadNumber = ++readCount;
+        private boolean wasExpired;
+        private boolean isFlood;
+        private long arrivalNs;
+        private long dueNs;
+        private long startNs;
 
-        /** Of the latest read, which predicts the next. */
-        private long cost;
-
-        private Reader(Runnable sampler) {
-            this.sampler = sampler;
-        }
+        /** For the latest read, which predicts the next. */
+        private long chargeNs;
 
         /**
          * Returns the most bytes to read now, or 0. Call this whenever the socket is readable, after
          * {@link EventLoop#refreshTime}.
          */
         int startRead(boolean hasBacklog) {
-            long nowNs = loop.getRunningClock().getNowNs();
-            readingEndNs = Math.min(readingEndNs, nowNs + MAX_READING_NS);
-            if (state == State.IDLE && (remainingCost <= 0 || nowNs > readingEndNs)) {
-                state = State.QUEUED;
-                waitingReaders.add(-Collections.binarySearch(waitingReaders, this, MOST_RECENT_FIRST) - 1, this);
+            if (state == State.IDLE && !hasBacklog) {
+                floodLimitEndNs = loop.getNowNs() + FLOOD_LIMIT_DURATION_NS;
             }
-            return state == State.QUEUED ? 0 : quota.getMaxReadLength(hasBacklog || saturated);
+            if (state == State.IDLE && remainingSliceNs <= 0) {
+                state = State.QUEUED;
+                arrivalNs = loop.getEarliestArrivalNs();
+                currentReaders.add(this);
+            }
+            if (state == State.QUEUED) {
+                return 0;
+            }
+            startNs = loop.getRunningClock().getNowNs();
+            return quota.getMaxReadLength(hasBacklog || wasExpired);
         }
 
-        /** Call this after processing {@code length} bytes. A read that {@code isFull} may have left input. */
-        void finishRead(int length, boolean isFull) {
-            remainingCost += state == State.SELECTED ? cost : 0;
-            // Even two expensive floods leave a part of each iteration to the others.
-            cost = Math.min(iterationCost / 3, quota.onRead(length));
-            remainingCost -= cost;
-            lastReadNumber = ++readCount;
-            state = isFull ? State.QUEUED : State.IDLE;
-            if (isFull) {
-                backloggedReaders.add(this);
+        /**
+         * Call this after processing {@code length} bytes.
+         *
+         * @param isFull whether the read may have left input, which has then waited since {@code inputArrivalNs}
+         */
+        void finishRead(int length, boolean isFull, long inputArrivalNs) {
+            loop.refreshTime();
+            quota.onRead(length);
+            remainingSliceNs += state == State.SELECTED ? chargeNs : 0;
+            chargeNs = Math.min(MAX_CHARGE_NS, loop.getRunningClock().getNowNs() - startNs);
+            remainingSliceNs -= chargeNs;
+            state = State.IDLE;
+            wasExpired = false;
+            if (isFull && isExpired.test(inputArrivalNs)) {
+                arrivalNs = inputArrivalNs;
+                postpone();
             }
         }
 
         private void select() {
             state = State.SELECTED;
-            remainingCost -= cost;
+            remainingSliceNs -= chargeNs;
+        }
+
+        private void postpone() {
+            state = State.QUEUED;
+            wasExpired = true;
+            isFlood = loop.getNowNs() - arrivalNs > MIN_FLOOD_AGE_NS;
+            // The lower bound keeps several floods, whose input grows ever older, from starving the other connections.
+            dueNs = Math.max(loop.getNowNs() - POSTPONEMENT_NS, arrivalNs + POSTPONEMENT_NS);
+            expiredReaders.add(this);
         }
     }
 }

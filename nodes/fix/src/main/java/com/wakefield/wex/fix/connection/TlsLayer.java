@@ -27,7 +27,6 @@ final class TlsLayer {
     private final ByteConnection.Handler handler;
     private final EmbeddedChannel channel;
     private final ByteBuffer decryptedInput;
-    private final ByteBuf undecryptedInput = Unpooled.buffer(0);
     private final ByteBuf unencryptedOutput = Unpooled.buffer(0);
     /** The channel is not thread-safe, so the event loop leaves it alone while this is set. */
     private boolean taskRunning;
@@ -75,23 +74,14 @@ final class TlsLayer {
         moveRecords();
     }
 
-    /** One read can come in several calls, of which an earlier one may have started a task. */
     void decryptInput(ByteBuffer input) {
-        undecryptedInput.writeBytes(input);
-        decryptPendingInput();
+        runChannel(() -> channel.writeInbound(Unpooled.buffer(input.remaining()).writeBytes(input)));
+        deliverInput();
     }
 
     void onClose() {
         closed = true;
         loop.execute(this::releaseChannel);
-    }
-
-    private void decryptPendingInput() {
-        if (!taskRunning && undecryptedInput.isReadable()) {
-            runChannel(() -> channel.writeInbound(undecryptedInput.copy()));
-            undecryptedInput.clear();
-            deliverInput();
-        }
     }
 
     private void deliverInput() {
@@ -142,7 +132,6 @@ final class TlsLayer {
             channel.checkException();
         });
         deliverInput();
-        decryptPendingInput();
     }
 
     private void releaseChannel() {

@@ -1,6 +1,5 @@
 package com.wakefield.wex.fix.session;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.replication.consensus.Replica;
@@ -21,7 +20,7 @@ final class AdmissionControl {
     // An order that expires after its save costs as much as an accepted one. So for a while after that has happened,
     // orders are refused early enough to leave time for their later waits, first in the sessions that send most.
     private static final long OVERLOAD_DURATION_NS = MILLISECONDS.toNanos(100);
-    private static final long OVERLOAD_MAX_QUEUED_NS = MICROSECONDS.toNanos(3_500);
+    private static final long OVERLOAD_MAX_QUEUED_NS = MILLISECONDS.toNanos(3);
     private static final long OVERLOAD_LARGE_BATCH_MAX_QUEUED_NS = MILLISECONDS.toNanos(2);
     private static final int FAIR_BATCH_SIZE = 8;
 
@@ -79,6 +78,11 @@ final class AdmissionControl {
             limits.recordRefusal(RefusalCause.JOURNAL, deadlineNs);
         }
         return isRefused;
+    }
+
+    /** Returns whether the later orders of a batch that has waited since {@code waitStartNs} would get busy. */
+    boolean isBatchExpired(long waitStartNs) {
+        return limits.measureWaitNs(0, waitStartNs) > getMaxQueuedNs(FAIR_BATCH_SIZE);
     }
 
     void onRequestAppended(long arrivalNs, long waitStartNs) {

@@ -62,7 +62,7 @@ final class SessionProtocol {
     private long logonTimeMs;
     private long arrivalNs;
     private long lastReadNs;
-    private long batchWaitStartNs;
+    private long batchArrivalNs;
     private int batchIndex;
     private boolean loggingOut;
 
@@ -349,8 +349,8 @@ final class SessionProtocol {
             Headers.checkResendAge(fields, server.getDayAgeNs());
             arrivalNs -= Headers.getResendAgeNs(fields, gapTimeMs);
         }
-        batchIndex = transport.getSocketWaitStartNs() == batchWaitStartNs ? batchIndex + 1 : 0;
-        batchWaitStartNs = transport.getSocketWaitStartNs();
+        batchIndex = transport.getSocketArrivalNs() == batchArrivalNs ? batchIndex + 1 : 0;
+        batchArrivalNs = transport.getSocketArrivalNs();
         boolean busy = RequestParser.isOrder(fields.getMsgType()) && refusesOrder(fields, msgSeqNum);
         if (busy) {
             server.getCounters().recordLocalBusyReply(account.member());

@@ -96,7 +96,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
         this.inputs = new InputWriter(replica);
         this.limits = new ShardLimits(state, maxStateBytes);
         this.admission = new AdmissionControl(loop, replica, services.orderLimits());
-        this.readScheduler = new ReadScheduler(loop);
+        this.readScheduler = new ReadScheduler(loop, admission::isBatchExpired);
         this.requestParser =
                 new RequestParser(day.tradingDay(), symbol -> getDirectory().isListed(symbol));
         this.directory = directory;
