@@ -20,7 +20,10 @@ test=fix.session.SaturatedShardTest#shouldSpreadTheReadsOfABurstOverSeveralItera
   'state == State.IDLE && remainingSliceNs <= 0' 'state == null'
 test=fix.session.FloodTest#shouldAcceptTheOrdersOfAnotherSessionIfReadingIsExpensive \
   define_mutation charge-a-fix-flood-the-whole-slice ReadScheduler \
-  'SLICE_NS / 2' 'SLICE_NS * 2'
+  'SLICE_NS / 3' 'SLICE_NS * 2'
+test=fix.session.SaturatedShardTest#shouldAnswerCancelsPromptlyAgainAfterAPauseAtThreeTimesTheCapacity \
+  define_mutation starve-fix-sessions-after-a-pause ReadScheduler \
+  '2 * MAX_CHARGE_NS' 'MAX_CHARGE_NS'
 test=fix.session.OverloadTest#shouldNotForwardAnOrderThatExpiredWhileItWasSaved \
   define_mutation forward-old-fix-orders SessionServer \
   'admission.admitSavedOrder(waitNs)' '0 * admission.admitSavedOrder(waitNs)'

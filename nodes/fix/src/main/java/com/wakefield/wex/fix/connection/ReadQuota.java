@@ -23,6 +23,12 @@ final class ReadQuota {
     /** Of a mean iteration's input. Where iterations are long, a slice would never let a large session catch up. */
     private static final double MIN_INPUT_SHARE = 1.0 / 3;
 
+    /**
+     * The socket calls that one read causes, at the member and at the order gateway, take as long as this much input.
+     * Without it, many small reads would make a backlog's bytes seem as expensive as theirs.
+     */
+    private static final int READ_OVERHEAD_LENGTH = 700;
+
     /** One or two requests. */
     private static final int MIN_READ_LENGTH = 256;
 
@@ -40,7 +46,7 @@ final class ReadQuota {
 
     /** Call this for each read of {@code length} bytes from any member. */
     void onRead(int length) {
-        recentLength += length;
+        recentLength += length + READ_OVERHEAD_LENGTH;
     }
 
     /** Call this before each read, after {@link EventLoop#refreshTime}. */
@@ -54,6 +60,6 @@ final class ReadQuota {
         long sliceNs = hasBacklog ? BACKLOG_SLICE_NS : BURST_SLICE_NS;
         double sliceLength = sliceNs * recentLength / recentDurationNs;
         double shareLength = MIN_INPUT_SHARE * (1 - DECAY_FACTOR) * recentLength;
-        return Math.max(MIN_READ_LENGTH, (int) Math.max(sliceLength, shareLength));
+        return Math.max(MIN_READ_LENGTH, (int) Math.max(sliceLength, shareLength) - READ_OVERHEAD_LENGTH);
     }
 }

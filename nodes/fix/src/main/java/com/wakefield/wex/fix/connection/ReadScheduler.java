@@ -24,10 +24,16 @@ public final class ReadScheduler {
     private static final long SLICE_NS = MICROSECONDS.toNanos(250);
 
     /** One connection is charged at most this much, so that even an expensive flood leaves time for the others. */
-    private static final long MAX_CHARGE_NS = SLICE_NS / 2;
+    private static final long MAX_CHARGE_NS = SLICE_NS / 3;
+
+    /** After a pause in an overload, all large sessions count as floods. With less, they would never catch up. */
+    private static final long MAX_FLOOD_CHARGE_NS = 2 * MAX_CHARGE_NS;
 
     /** From the arrival of expired input until it is due. */
-    private static final long POSTPONEMENT_NS = MILLISECONDS.toNanos(10);
+    private static final long POSTPONEMENT_NS = MILLISECONDS.toNanos(20);
+
+    /** Keeps several floods, whose input grows ever older, from starving the other connections. */
+    private static final long MAX_OVERDUE_NS = MILLISECONDS.toNanos(10);
 
     /** Input that is older has missed the target for cancels, because its session sends more than its share. */
     private static final long MIN_FLOOD_AGE_NS = MILLISECONDS.toNanos(50);
@@ -48,7 +54,7 @@ public final class ReadScheduler {
         SELECTED
     }
 
-    /** {@code isExpired} tests whether a large batch of orders that has waited since its argument would be refused. */
+    /** {@code isExpired} tests whether orders that have waited since its argument would be refused at the next read. */
     public ReadScheduler(EventLoop loop, LongPredicate isExpired) {
         this.loop = loop;
         this.isExpired = isExpired;
@@ -75,9 +81,11 @@ public final class ReadScheduler {
         }
     }
 
-    /** While another connection is active, all floods together get the share of one. */
+    /** While another connection is active, all floods together get the share of two. */
     private boolean isNext(Reader expired, long floodChargeNs) {
-        if (expired.isFlood && loop.getNowNs() < floodLimitEndNs && floodChargeNs + expired.chargeNs > MAX_CHARGE_NS) {
+        if (expired.isFlood
+                && loop.getNowNs() < floodLimitEndNs
+                && floodChargeNs + expired.chargeNs > MAX_FLOOD_CHARGE_NS) {
             return false;
         }
         return currentReaders.isEmpty() || expired.dueNs < currentReaders.element().arrivalNs;
@@ -147,8 +155,7 @@ public final class ReadScheduler {
             state = State.QUEUED;
             wasExpired = true;
             isFlood = loop.getNowNs() - arrivalNs > MIN_FLOOD_AGE_NS;
-            // The lower bound keeps several floods, whose input grows ever older, from starving the other connections.
-            dueNs = Math.max(loop.getNowNs() - POSTPONEMENT_NS, arrivalNs + POSTPONEMENT_NS);
+            dueNs = Math.max(loop.getNowNs() - MAX_OVERDUE_NS, arrivalNs + POSTPONEMENT_NS);
             expiredReaders.add(this);
         }
     }

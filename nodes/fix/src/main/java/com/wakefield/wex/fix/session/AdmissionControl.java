@@ -1,5 +1,6 @@
 package com.wakefield.wex.fix.session;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.wakefield.wex.replication.consensus.Replica;
@@ -20,9 +21,12 @@ final class AdmissionControl {
     // An order that expires after its save costs as much as an accepted one. So for a while after that has happened,
     // orders are refused early enough to leave time for their later waits, first in the sessions that send most.
     private static final long OVERLOAD_DURATION_NS = MILLISECONDS.toNanos(100);
-    private static final long OVERLOAD_MAX_QUEUED_NS = MILLISECONDS.toNanos(3);
+    private static final long OVERLOAD_MAX_QUEUED_NS = MICROSECONDS.toNanos(3_300);
     private static final long OVERLOAD_LARGE_BATCH_MAX_QUEUED_NS = MILLISECONDS.toNanos(2);
     private static final int FAIR_BATCH_SIZE = 8;
+
+    /** In an overload, from the selection of a connection until its read in the next iteration. */
+    private static final long READ_DELAY_NS = MICROSECONDS.toNanos(600);
 
     private final EventLoop loop;
     private final Replica<?> replica;
@@ -80,9 +84,9 @@ final class AdmissionControl {
         return isRefused;
     }
 
-    /** Returns whether the later orders of a batch that has waited since {@code waitStartNs} would get busy. */
+    /** Returns whether all orders of a batch that has waited since {@code waitStartNs} would get busy at its read. */
     boolean isBatchExpired(long waitStartNs) {
-        return limits.measureWaitNs(0, waitStartNs) > getMaxQueuedNs(FAIR_BATCH_SIZE);
+        return limits.measureWaitNs(isOverloaded() ? READ_DELAY_NS : 0, waitStartNs) > getMaxQueuedNs(0);
     }
 
     void onRequestAppended(long arrivalNs, long waitStartNs) {
@@ -125,8 +129,12 @@ final class AdmissionControl {
         return queuedNs;
     }
 
+    private boolean isOverloaded() {
+        return loop.getNowNs() <= overloadEndNs;
+    }
+
     private long getMaxQueuedNs(int batchIndex) {
-        if (loop.getNowNs() > overloadEndNs) {
+        if (!isOverloaded()) {
             return OrderLimits.MAX_QUEUED_NS;
         }
         return batchIndex < FAIR_BATCH_SIZE ? OVERLOAD_MAX_QUEUED_NS : OVERLOAD_LARGE_BATCH_MAX_QUEUED_NS;

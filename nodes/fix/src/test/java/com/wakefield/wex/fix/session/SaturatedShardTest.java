@@ -69,6 +69,19 @@ class SaturatedShardTest {
     }
 
     @Test
+    void shouldKeepTwoFifthsOfItsThroughputAtThreeTimesTheCapacity() {
+        assertThat(measureAcceptedRate(3 * CAPACITY_PER_SECOND)).isGreaterThan(CAPACITY_PER_SECOND * 2 / 5);
+    }
+
+    /** After the pause, the input of every large session is as old as a flood's. */
+    @Test
+    void shouldAnswerCancelsPromptlyAgainAfterAPauseAtThreeTimesTheCapacity() {
+        measureAcceptedRate(3 * CAPACITY_PER_SECOND, 80, 2 * DURATION_MS);
+
+        assertThat(unansweredCancelTimesMs).isEmpty();
+    }
+
+    @Test
     @ExpectedFailure(bug = 555, message = "accepted orders per second")
     void shouldKeepItsThroughputAtThreeTimesTheCapacity() {
         assertThat(measureAcceptedRate(3 * CAPACITY_PER_SECOND))
@@ -119,10 +132,17 @@ class SaturatedShardTest {
                 .containsOnly("0");
     }
 
-    /** Sends {@code ordersPerSecond} and a few cancels, and returns the orders per second that are accepted. */
     private int measureAcceptedRate(int ordersPerSecond) {
+        return measureAcceptedRate(ordersPerSecond, 0, DURATION_MS);
+    }
+
+    /**
+     * Sends {@code ordersPerSecond} and a few cancels, and returns the orders per second that are accepted. The primary
+     * is paused for the first {@code pauseMs}.
+     */
+    private int measureAcceptedRate(int ordersPerSecond, int pauseMs, int durationMs) {
         List<TestInitiator> cancelSenders = new ArrayList<>();
-        for (int timeMs = 0; timeMs < DURATION_MS; timeMs += CANCEL_INTERVAL_MS) {
+        for (int timeMs = 0; timeMs < durationMs; timeMs += CANCEL_INTERVAL_MS) {
             TestInitiator member = chooseMember();
             member.enterOrder("11=resting-" + timeMs);
             cancelSenders.add(member);
@@ -132,15 +152,20 @@ class SaturatedShardTest {
         primary.setReadCostNsPerByte(200);
         primary.setSocketCallCostNs(25_000);
         int ordersPerMs = ordersPerSecond / 1_000;
-        for (int timeMs = 0; timeMs < DURATION_MS + MAX_CANCEL_LATENCY_MS; timeMs++) {
-            if (timeMs < DURATION_MS && timeMs % CANCEL_INTERVAL_MS == 0) {
+        for (int timeMs = 0; timeMs < durationMs + MAX_CANCEL_LATENCY_MS; timeMs++) {
+            if (timeMs < pauseMs) {
+                primary.pause();
+            } else if (primary.isPaused()) {
+                primary.resume();
+            }
+            if (timeMs < durationMs && timeMs % CANCEL_INTERVAL_MS == 0) {
                 cancelSenders
                         .get(timeMs / CANCEL_INTERVAL_MS)
                         .send("35=F|11=cancel-" + timeMs + "|41=resting-" + timeMs);
                 unansweredCancelTimesMs.put("cancel-" + timeMs, timeMs);
             }
             for (int count = 0; count < ordersPerMs; count++) {
-                if (timeMs < DURATION_MS) {
+                if (timeMs < durationMs) {
                     TestInitiator member = chooseMember();
                     member.sendOrder("11=" + member.nextSeqNum);
                 }
@@ -148,7 +173,7 @@ class SaturatedShardTest {
             }
             recordAnswers(timeMs + 1);
         }
-        return acceptedCount * 1_000 / DURATION_MS;
+        return acceptedCount * 1_000 / durationMs;
     }
 
     private TestInitiator chooseMember() {
