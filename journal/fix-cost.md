@@ -77,3 +77,6 @@ A restart was not changed. It loads the whole state, and replays the journal sin
 
 So the earlier [3.7 and 7.4 s](day-length.md#fix) did not repeat. With the default interval, the replay of up to two million requests is the larger part, and it is bounded. A shorter interval would cut it, but each snapshot rewrites the whole state,
 on the disk that orders wait for. The load still grows with the day; only ClOrdIDs on disk or incremental snapshots would remove that.
+
+A profile of one restart after 0.3 and one after 3 million requests shows how little that is. They took 8.4 and 23.7 s on crowded CPUs. In seconds of the main thread's CPU time, the warm-up took 2.2 and 4.2 for the same work,
+the replay 1.0 and 3.1, and the snapshot of 221 MB 0.4. So the part without a bound grows by about 0.2 s per million requests, or 7 s for a full shard, if the file is cached.

@@ -69,7 +69,7 @@ and 2 to 3% at 20,000/s without a flood. So these runs do not show the aim of 0.
 
 Four sessions sent 1.2 million orders as fast as TCP allowed, and another 100 per second ([bug 962](bugs/962-fix-floods-make-others-busy.md)). The runs had no syncs, and 11 CPUs of a machine with a load average of 45 to 175.
 
-| Floods get the share of one | The quiet session's busy orders | Duration of the floods, in its orders |
+| Floods got the share of one | The quiet session's busy orders | Duration of the floods, in its orders |
 |---|---|---|
 | Never (before) | 87%, 95%* | 562, 1,094* |
 | While current input is queued | 19%, 29% | 489, 493 |
@@ -78,9 +78,53 @@ Four sessions sent 1.2 million orders as fast as TCP allowed, and another 100 pe
 In the runs with *, 5 to 10% were busy without a flood. With the second row, current input finds the slice taken and waits one more iteration, which two floods have made long. The third keeps iterations as short as with one flood, but the runs
 vary too much to rank the two.
 
+## After a pause
+
+At three times the capacity, a pause of 80 ms made every large session a flood. Floods got one read per iteration, converted to bytes at a rate that the other sessions' socket calls dominate. So they never caught up, and their cancels fell behind
+without bound ([bug 1080](bugs/1080-fix-shard-stays-behind-after-a-pause.md)). Now a read counts 700 bytes more for its socket calls, and floods get the share of two.
+
+A second fault cost throughput. Input was postponed once it was 2 ms old, which at iterations of 1.2 ms is all input that misses one slice. That is now 2.7 ms, orders are refused after 3.3, and the postponement is 20 ms.
+
+One run of each build, with 100 Zipf sessions, journals in memory and 16 EPYC cores of a busy host. The new build's runs checked clean. The first row is of a cold JVM, and the host's speed varies twofold between runs.
+
+| Took effect per s; cancels' p99 in ms | Before | After |
+|---|---|---|
+| 30,000/s | 26,600; 27 | 18,100; 34 |
+| 90,000/s for 10 s, with a pause of 100 ms | 9,500; 1,932 | 12,300; 119 |
+| 15,000/s, and a flood of 100,000/s | 14,630; 13 | 14,578; 15 |
+
+## Serving connections in turns
+
+The guess was that the classes themselves waste socket calls. The alternative reads every connection once per round, longest unread first, and lets the round lengthen with the load. For the last 3.5 ms before its turn, each iteration counts
+a connection's unread bytes, so one read can refuse its old orders and accept its newest. It needs no postponement and no age for floods. The commit "Serve a FIX shard's connections in turns" has it, and the next one reverts it.
+
+The host's speed varied twofold between runs: the same code at 90,000/s completed 48,400 and 15,600. So one process switched variants every 160 ms and counted the orders that it forwarded, which are about 60% of what takes effect.
+One shard had 100 Zipf sessions, 16 EPYC cores and its journals in memory; the runs are unchecked. Its capacity was 20,000 to 45,000 messages/s, by the run.
+
+| Orders forwarded per s | 40,000/s | 65,000/s | 90,000/s | 90,000/s, slower host | 100,000/s | Simulated, of a capacity of 7,000 |
+|---|---|---|---|---|---|---|
+| Before | 12,800 | 10,600 | 13,100 | 5,100 | 5,400 | 1,700 |
+| Postponed for 20 ms, and replies held* | 13,000 | 9,100 | | | 6,000 | 2,300 |
+| Also postponed from 2.7 ms, and refused from 3.3* | 14,600 | 14,000 | 20,400† | | 8,700 | 2,300 |
+| The kept changes, but postponed for 10 ms | | | | 4,800 | | 3,300 |
+| **The kept changes** | | | | 6,700 | | 3,400 |
+| In turns, with the best and the worst of its settings* | 14,300, 12,500 | 14,700, 13,600 | 18,600, 13,800 | 7,000 | 8,100, 6,200 | 5,500, 3,100 |
+
+Rows with * held a session's replies for up to 4 ms while it had unanswered requests. Alone that gained 5 to 20% in the simulator and nothing measurable here, so it was dropped. The run with † also had the floods' larger share.
+At 35,000/s on the slower host, the old code forwarded 13,900, and the kept changes with 10 ms 13,400.
+**With four cores of steal, the kept changes lost:** 6,400 against 6,900 at 22,000/s, and 5,400 against 6,300 at 30,000/s. Beside a flood they forwarded 3,900 against 3,600.
+
+**Turns won only in the simulator,** which charges nothing for counting unread bytes or for waking a thread. On real CPUs, wake-ups took up to 21% of the loop, a fixed cost of each iteration. Short iterations date input finely but pay
+that more often: with 0.7 ms, turns forwarded 16,600 of 50,000/s against the old code's 25,000. Taking waiting sockets out of the poll lost 12%. Turns also refused 291 orders per second of the other sessions beside a flood, against 52, in one run.
+Delaying every current read by an iteration, for larger batches, lost a fifth to a half in the simulator.
+
 ## What stands in the way
 
-With the scheduler, a refusal takes about 8 µs of the Xeon's thread: 2.3 to parse, 1.4 to apply, 1.1 to format, and the rest in socket calls and replication. A request at the capacity takes 28. So three times the capacity in refusals alone takes 85% of the thread.
+No schedule can reach the aim. A refusal takes about a fifth of a request's time at the capacity: 6 of 28 µs on a busy EPYC core. So at three times the capacity, refusals take over 40% of the thread before any socket call.
+Their profile is flat: in a warm loop, parsing takes 0.7 µs, applying 1.2 and formatting 0.6. Neither the JVM's default trap limits nor removing the bounds checks gained more than that loop's noise of 25%.
+Leaving the excess unread would keep the throughput, but its cancels are in the same stream. Preferring the largest sessions would too, since their socket calls are shared by most orders, but the small ones would get only refusals.
+
+With the first scheduler, a refusal takes about 8 µs of the Xeon's thread: 2.3 to parse, 1.4 to apply, 1.1 to format, and the rest in socket calls and replication. A request at the capacity takes 28. So three times the capacity in refusals alone takes 85% of the thread.
 Moving the members' sockets, parsing and formatting to two more threads would by calculation keep 75 to 80%, of a capacity that would double. The earlier estimate follows.
 
 A refusal must be parsed, journaled with its ClOrdID, stored for resends, formatted and written. On the Xeon that took about 7 µs: 2.0 to parse, 1.9 to apply, 1.2 to format and 1.9 in the kernel. An accepted

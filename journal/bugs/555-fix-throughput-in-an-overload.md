@@ -2,9 +2,11 @@
 
 Status: open.
 
-**Symptom.** At three times a shard's capacity, a fifth to two thirds of that capacity takes effect, where the aim is 90%. On a busy disk, cancels then take over 100 ms at p99.
+**Symptom.** At three times a shard's capacity, at most about half of that capacity takes effect, where the aim is 90%. From four or five times, the shard cannot refuse all that arrives, and cancels wait for seconds.
 
-**Cause.** A refusal costs a quarter of an accepted request, on the same thread. [fix-overload](../fix-overload.md#what-stands-in-the-way) has the profile and the attempts.
+**Cause.** A refusal costs a fifth of an accepted request, on the same thread. [fix-overload](../fix-overload.md#what-stands-in-the-way) has the profile and the attempts.
+
+**Tried.** Later and longer postponement of expired input, which was kept, and serving connections in turns, which gained only in the simulator. The aim needs parsing, formatting and the members' sockets on further threads.
 
 **Workaround.** Add shards.
 

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** A backlog is due before current input, so that its cancels do not starve. Two backlogs filled the slice of each iteration, and the quiet member's input expired in the queue.
 
-**Fix.** Input that is over 50 ms old is a flood. For a second after any other connection's input, all floods together get the share of one. [fix-overload](../fix-overload.md#several-floods) has the runs.
+**Fix.** Input that is over 50 ms old is a flood. For a second after any other connection's input, all floods together get the share of one, and since [bug 1080](1080-fix-shard-stays-behind-after-a-pause.md) of two. [fix-overload](../fix-overload.md#several-floods) has the runs.
 
 **Test.** `SaturatedShardTest.shouldAcceptTheOrdersOfAQuietMemberBesideSeveralFloods`.
 
