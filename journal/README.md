@@ -70,6 +70,13 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [direct-appends](direct-appends.md) | Direct I/O into zeroed segments, and what else did or did not shorten a sync |
 | [disk-throttling](disk-throttling.md) | Why a long peak refused orders, and keeping the output log in memory while the disk is slow |
 | [surge-time](surge-time.md) | Where the full surge's time goes, against the floor and a build without the queue limit |
+| [burst-drain](burst-drain.md) | How fast a replica drains a backlog, and what each change gained |
+| [deferred-writes](deferred-writes.md) | Keeping the output and ITCH logs in memory throughout a surge |
+| [edge-tail](edge-tail.md) | Why quiet sessions had the slowest requests, and the order of writes |
+| [exact-dating](exact-dating.md) | How exactly an order's wait is measured, and half the surge on small machines |
+| [overload-detection](overload-detection.md) | The least refusals that the queue limit needs, and when the window closes |
+| [report-encoding](report-encoding.md) | Storing a report in fewer bytes |
+| [sync-latency](sync-latency.md) | What a journal sync waits for: sparse space, CPUs and the disk's interrupt |
 | [io-scheduler](io-scheduler.md) | One paced scheduler for all bulk I/O |
 | [archive-ownership](archive-ownership.md) | Who may write to an archive |
 | [compact-journal](compact-journal.md) | Packing orders for the wire and the file, and the limits that counted bytes |

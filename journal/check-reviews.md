@@ -617,3 +617,21 @@ Models that had written none of these changes read each existing test, planted b
 | `EarlierClientTest` has a shorter cut; `CatchUpTest` loses bug 610's expected failure | Stricter |
 
 Not reviewed: the changes that answered these reviews, the timeouts of [bug 966](bugs/966-warm-up-tests-time-out.md), the repeats of [bug 991](bugs/991-tests-give-up-on-busy.md), and the additions to the tests of inquiries and the console.
+
+## Changes with the surge's speed work
+
+None of these has had an independent review yet.
+
+| Change | Its author's reason |
+|---|---|
+| `wex check` has the stricter rules of [bug 903](bugs/903-check-excuses-too-much.md). A row of `FeedPromisesTest` with 3 s of unread time now fails by design | Stricter. `--no-speed-limits` and the system tests' `expectSafeHistory` leave the new `CANCEL_WAIT` out |
+| `wex check` compares histories of the first three releases without attributes, and allows their orders 35 ms instead of 10 | **Weaker** for one that was recorded before an upgrade: a history does not name the release that served it |
+| `QueueLimitIT` no longer counts the refusals of a timed load; a new case sends 100 orders to stopped nodes | Exact, and independent of the host's speed |
+| `MaintenanceIT` asserts a handover by the epoch. `RecoveryIT` and `InterruptedCommandsIT` show that they reached their fault | An automatic handover could restore the first primary |
+| `RunningClockTest` counts a long step by its CPU time. `DeadlineTest` and `OrderAgeTest` model a pause as a preemption | The same durations and assertions |
+| `FlushPolicyTest` lets a link beside many busy sessions wait 0.22 ms. The new `FlushOrderTest`'s bound went from 2 to 3 ms with the retuned policy | The assertion of an immediate write moved to a case with few sessions |
+| `SimulatedSurge` spreads its sessions over both gateways | `WarmUpCoverageTest` depended on a chance change of an idle gateway's source |
+| `OutputLogTest`: a search no longer forces deferred records to be written | It reads them from memory |
+| `RestoreScenario` skips no ID. `PromotionCampaignTest` allows a refusal only while the other site has an accepted, unstored commit | Stricter; two of 450 seeds failed without the second rule |
+| `AdminCommandsIT` uses the printed order IDs | It failed once after a `BUSY` |
+| Several planted bugs quote the changed code, and `resend-a-closed-login` names a new test | Another fix also covers its former test |

@@ -17,3 +17,5 @@ Status: fixed.
 **Why 5 s.** It has to cover the detection of a frozen or cut-off gateway, the move to another, and the longest auction. Only the history's own answers show that a partition could be reached: a journal does not show that every gateway was down.
 
 **Cost.** A starved load generator now fails the check. A FIX session's long waits are only counted, because nothing in a history shows that its shard was up. So are those of a history with one session.
+
+`wex chaos --no-speed-limits` leaves `CANCEL_WAIT` out, like the other limits that need free cores. That followed a run with about eight runnable threads per CPU, in which cancels from its first seconds waited 7 s around a gateway's kill. That run was not traced.

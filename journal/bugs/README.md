@@ -24,7 +24,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [18](018-reconnections-under-loss.md) | fixed | Packet loss makes subscribers reconnect, which adds to the loss |
 | [19](019-all-publishers-restart.md) | open | When all publishers of a partition restart, books are stale for seconds |
 | [20](020-rounds-by-account.md) | fixed | One account with many intervals delays a relay's other subscribers |
-| [21](021-flood-makes-others-busy.md) | open | One flooding session gives other members BUSY |
+| [21](021-flood-makes-others-busy.md) | fixed | One flooding session gives other members BUSY |
 | [22](022-lenient-checks.md) | fixed | Checks are weaker than the promises |
 | [23](023-day-begins-twice.md) | fixed | An overlapping `next-day` begins the day again |
 | [24](024-old-day-returns.md) | fixed | A change that overlaps `next-day` puts the old day back |
@@ -430,10 +430,10 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [804](804-break-changes-other-close.md) | fixed | A break after the close changes another symbol's official close |
 | [805](805-past-day-released-fix-snapshot.md) | fixed | `find-order --day` fails at an earlier release's FIX snapshot |
 | [806](806-export-of-upgrade-day.md) | fixed | `export-trades --day` fails for a day that an earlier release began |
-| [807](807-open-ignores-unpublished-edits.md) | open | Unpublished edits do not stop `open` |
+| [807](807-open-ignores-unpublished-edits.md) | fixed | Unpublished edits do not stop `open` |
 | [808](808-close-without-prices.md) | fixed | `close` succeeds without `prices.csv` |
-| [809](809-restart-ends-early-libraries.md) | open | A gateway's restart ends programs of the first two libraries |
-| [810](810-check-accuses-earlier-histories.md) | open | `wex check` accuses a right history of the third release |
+| [809](809-restart-ends-early-libraries.md) | fixed | A gateway's restart ends programs of the first two libraries |
+| [810](810-check-accuses-earlier-histories.md) | fixed | `wex check` accuses a right history of the third release |
 | [811](811-event-order-after-clock-step.md) | fixed | `find-order` lists events in the wrong order after a clock step |
 | [812](812-formula-behind-tab.md) | fixed | An export keeps a formula behind a tab or a carriage return |
 | [820](820-ready-without-a-full-copy.md) | fixed | Emptying ready replicas in turn loses the day |
@@ -452,8 +452,8 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [843](843-drop-copy-of-many-sessions.md) | fixed | The drop copy of thousands of sessions cannot replay |
 | [844](844-mass-cancel-stalls-opening.md) | fixed | A mass cancel during the opening stalls the partition |
 | [845](845-free-sweeps-of-slices.md) | fixed | Free sweeps of reserve orders make other members' orders busy |
-| [846](846-restart-concentrates-sessions.md) | open | A rolling restart leaves most sessions on one gateway |
-| [847](847-borrowed-sessions-never-return.md) | open | Sessions that left a slow gateway may never return |
+| [846](846-restart-concentrates-sessions.md) | fixed | A rolling restart leaves most sessions on one gateway |
+| [847](847-borrowed-sessions-never-return.md) | fixed | Sessions that left a slow gateway may never return |
 | [848](848-commands-pause-large-replicas.md) | open | Operators' commands make a large partition elect a primary |
 | [849](849-drop-copy-after-a-large-recovery.md) | fixed | After a restore, a large member's drop copy is evicted at every login |
 | [860](860-replaces-leak-heap.md) | fixed | Replaces leak heap until all publishers exit |
@@ -467,6 +467,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [900](900-overlapping-promotions.md) | fixed | Two overlapping promotions fence the new standby for good |
 | [901](901-promotion-keeps-void-entries.md) | fixed | A forced switch back keeps void entries, and loses the successor's |
 | [902](902-old-site-halts-its-successor.md) | fixed | An old site that returns with its own beginning of the day halts its successor |
+| [903](903-check-excuses-too-much.md) | fixed | `wex check` calls a run clean that it excused or did not check |
 | [920](920-max-floor-discarded.md) | fixed | FIX discards a MaxFloor of at least OrderQty |
 | [921](921-filled-status-after-a-break.md) | fixed | A FIX order with broken shares ends as filled |
 | [922](922-valid-list-request-rejected.md) | fixed | A valid FIX list request gets a session Reject |
@@ -495,8 +496,8 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [965](965-new-member-gets-a-lost-session.md) | fixed | A new member gets a session that the journal has for another |
 | [966](966-warm-up-tests-time-out.md) | fixed | The warm-up's tests depend on the host's speed |
 | [967](967-repeated-date-reads-a-void-history.md) | fixed | A date that begins again after a restore is read from its void history |
-| [968](968-old-publisher-copy-hides-a-session.md) | open | An old copy of a publisher's directory displaces a complete ended session |
-| [969](969-void-day-with-a-higher-counter.md) | open | A void day with a higher counter keeps its date's directory |
+| [968](968-old-publisher-copy-hides-a-session.md) | fixed | An old copy of a publisher's directory displaces a complete ended session |
+| [969](969-void-day-with-a-higher-counter.md) | fixed | A void day with a higher counter keeps its date's directory |
 | [970](970-damaged-voter-blocks-first-history.md) | fixed | Damage to one replica keeps down a day that two replicas began |
 | [975](975-itch-reuses-a-broken-match-number.md) | fixed | ITCH reuses a match number after breaking it |
 | [976](976-itch-directory-lacks-tier-and-ipo-flag.md) | fixed | ITCH's directory has no LULD tier and no IPO flag |
@@ -505,3 +506,17 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [979](979-long-messages-starve-other-accounts.md) | fixed | One account's long WebSocket messages starve other accounts |
 | [990](990-requested-move-tries-one-relay.md) | fixed | A requested move tries only one relay |
 | [991](991-tests-give-up-on-busy.md) | fixed | A stalled disk fails any system test that enters an order |
+| [1010](1010-long-work-taken-for-a-pause.md) | fixed | A long step of work is taken for a pause |
+| [1011](1011-wait-before-a-links-write-not-counted.md) | fixed | An order's wait for the gateway's write is not always counted |
+| [1012](1012-deadline-in-a-socket-that-is-never-empty.md) | fixed | Fresh orders miss their deadline in a socket that is never empty |
+| [1013](1013-no-credit-behind-a-full-tcp-window.md) | fixed | A session that exceeds its TCP window gets only BUSY |
+| [1030](1030-long-peak-refuses-orders.md) | fixed | A long peak refuses orders |
+| [1040](1040-credit-ends-in-an-overload.md) | fixed | A gateway ends a session's credit in the middle of its overload |
+| [1060](1060-host-answers-from-a-void-day.md) | fixed | A host that has only the void history of a day answers from it |
+| [1061](1061-newer-backup-lowers-numbers.md) | fixed | Restoring a newer backup after an older one lowers a day's numbers |
+| [1062](1062-promotions-share-a-number.md) | fixed | Two promotions within ten seconds share a recovery number |
+| [1063](1063-discarded-entries-share-ids.md) | fixed | A restored copy of a running primary's disk reuses IDs |
+| [1064](1064-void-break-only-in-news.md) | fixed | A void trade break reaches FIX only as News text |
+| [1065](1065-unfenced-site-trades-on.md) | a [stated limit](../../docs/standby.md#the-old-site) | An old site that is not fenced goes on acknowledging |
+| [1066](1066-delayed-login-ends-successor.md) | fixed | A closed login that is delayed on its link ends a successor |
+| [1080](1080-fix-shard-stays-behind-after-a-pause.md) | fixed | After a pause in an overload, a FIX shard's cancels fall behind without bound |

@@ -32,12 +32,12 @@ test=gateway.forwarding.QueueLimitTest#shouldRefuseOnlyTheOldOrdersFromTheSocket
   ''
 test=gateway.forwarding.OverloadDelayTest#shouldSequenceAcceptedOrdersAtMostTheQueueLimitLater \
   define_mutation ignore-the-wait-in-the-primarys-socket InputReceiver \
-  'upstreamQueuedNs + loop.getRunningClock().measureSinceNs(arrivalNs)' \
-  '0'
+  'socketWaitNs = loop.getRunningClock().measureSinceNs(arrivalNs)' \
+  'socketWaitNs = -upstreamQueuedNs'
 test=gateway.forwarding.DeadlineTest#shouldCountTheGatewaysWorkBeforeItsWriteWhileThePrimaryIsPaused \
   define_mutation excuse-the-gateways-wait-by-the-primarys-pause InputReceiver \
-  'upstreamQueuedNs + loop.getRunningClock().measureSinceNs(arrivalNs)' \
-  'loop.getRunningClock().measureSinceNs(arrivalNs - upstreamQueuedNs)'
+  'socketWaitNs = loop.getRunningClock().measureSinceNs(arrivalNs)' \
+  'socketWaitNs = loop.getRunningClock().measureSinceNs(arrivalNs - upstreamQueuedNs) - upstreamQueuedNs'
 test=gateway.forwarding.DeadlineTest#shouldRefuseAnOrderOnAnIdlePartitionWhoseBackupsAreSilent \
   define_mutation admit-orders-while-the-backups-are-silent BacklogMonitor \
   'measureSinceNs(dueNs) <= limits.getMaxDelayNs()' \

@@ -74,7 +74,7 @@ public final class WexProcess {
 
     /**
      * Returns the output of a command that ends with the verdicts of {@code wex check}. The feeds' one-second catch-up
-     * needs free cores, so only the simulator's tests assert it. Every other promise must hold.
+     * and the bound on a cancel's wait need free cores, so they are left out. Every other promise must hold.
      */
     public String expectSafeHistory() {
         int exitStatus = waitForExit();
@@ -82,7 +82,9 @@ public final class WexProcess {
         List<String> violations =
                 output.lines().filter(line -> line.startsWith("VIOLATED ")).toList();
         assertThat(output).as(this::toString).contains("Safety: clean");
-        assertThat(violations).as(this::toString).allMatch(line -> line.startsWith("VIOLATED FEED_CATCH_UP "));
+        assertThat(violations)
+                .as(this::toString)
+                .allMatch(line -> line.matches("VIOLATED (FEED_CATCH_UP|CANCEL_WAIT) .*"));
         assertThat(exitStatus).as(this::toString).isEqualTo(violations.isEmpty() ? 0 : 1);
         return output;
     }

@@ -46,7 +46,7 @@ public final class ChaosCommand implements Callable<Integer> {
     @Option(
             names = "--no-speed-limits",
             description = "For a host without free cores: passes a run whose feeds catch up late, or whose "
-                    + "acknowledgements pause for too long. The limits of orders still apply.")
+                    + "acknowledgements or cancels take too long. The limits of orders still apply.")
     private boolean ignoresSpeedLimits;
 
     @Mixin

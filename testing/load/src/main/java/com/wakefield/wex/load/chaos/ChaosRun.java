@@ -75,7 +75,9 @@ record ChaosRun(
         // The feeds' deadline starts when load eases. It presumes one publisher per partition and one relay per tier.
         boolean checksCatchUp = checksSpeed && !feedOutageAtPeakEnd.join();
         CheckReport check = testRun.stopAndCheck();
-        if (!check.isClean() && (checksCatchUp || !check.violatesOnly(Promise.FEED_CATCH_UP))) {
+        List<Promise> excusedPromises =
+                checksSpeed ? List.of(Promise.FEED_CATCH_UP) : List.of(Promise.FEED_CATCH_UP, Promise.CANCEL_WAIT);
+        if (!check.isClean() && (checksCatchUp || !check.violatesOnly(excusedPromises))) {
             output.println(check.text());
             throw new IllegalStateException("the check is not clean");
         }

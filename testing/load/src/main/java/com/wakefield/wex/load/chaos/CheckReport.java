@@ -11,10 +11,13 @@ record CheckReport(int exitCode, String text) {
         return exitCode == 0;
     }
 
-    /** Returns whether {@code promise}, and no other, was violated. */
-    boolean violatesOnly(Promise promise) {
+    /** Returns whether some of {@code promises}, and no others, were violated. */
+    boolean violatesOnly(List<Promise> promises) {
         List<String> violations =
                 text.lines().filter(line -> line.startsWith(VIOLATION_PREFIX)).toList();
-        return violations.size() == 1 && violations.get(0).startsWith(VIOLATION_PREFIX + promise + " ");
+        return !violations.isEmpty()
+                && violations.stream()
+                        .allMatch(line -> promises.stream()
+                                .anyMatch(promise -> line.startsWith(VIOLATION_PREFIX + promise + " ")));
     }
 }
