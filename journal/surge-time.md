@@ -93,8 +93,10 @@ Of its refusals, 82% had waited longest in a gateway's socket, and 16% elsewhere
 
 ### With pauses, and for longer
 
-These runs are unchecked, have this release's generator, and were not alternated with c99d415. With 3% of the CPU time withheld, three runs of 28 s refused 0.22 to 0.24%, and three of 20 s on another host 0.34 to 0.71%. The aim was 0.1%.
-The first three had a cancels' p99 of 15 ms, against the floor's 14. A peak of 120 s is in [deferred-writes](deferred-writes.md#measurements).
+With 3% of the CPU time withheld, the manual's three checked pairs, of commit d653ac42, have medians of 0.41% busy against c99d415's 0.80%, and one pair was worse. **The aim of 0.1% is missed.** The p99 is 1.4 times the floor's.
+Half of the refusals had waited longest in a gateway's socket, and none behind a window. With this release's own generator, and unchecked, three runs of 28 s refused 0.22 to 0.24%, and three of 20 s on another host 0.34 to 0.71%.
+
+A peak of 120 s is in [deferred-writes](deferred-writes.md#measurements).
 
 ## What stands in the way
 
