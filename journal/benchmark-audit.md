@@ -27,3 +27,12 @@ The scripts, the generator and its defaults were compared line by line with d705
 
 Unchanged: `benchmarks/surge` and `common.sh`, apart from where it looks for `jq`; the ramp and the peak; Poisson arrivals; the mix of 46% enters, 43% cancels, 8% replaces and 3% marketable orders; the weights of symbols and sessions, and so the
 hot symbol and the hot session; prices, sizes and 64 levels; the subscribers' mix; timing from the intended send time, with refused and unanswered requests infinite; and the history's requests, reports and books.
+
+## Later changes to the scripts
+
+`benchmarks/common.sh` takes `WEX`, `LOAD_WEX` and `SKIP_CHECK`. Without them, `benchmarks/surge` runs the same load and check as before.
+
+`benchmarks/surge-costs` now samples at the lowest priority, because its own sampling took CPU time from the generator. That makes its runs slightly easier, by an unmeasured amount. Both builds of the manual's rows with CPU time withheld had
+the change; the [tables from before](surge-time.md#before) did not.
+
+To rebuild the generator of those comparisons, take c99d415, let `HistoryFile` write without `WriteDeferrer`, and use this release's cost estimate in `SessionPlan` and target utilization in `SenderSettings`.
