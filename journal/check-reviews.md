@@ -635,3 +635,4 @@ None of these has had an independent review yet.
 | `RestoreScenario` skips no ID. `PromotionCampaignTest` allows a refusal only while the other site has an accepted, unstored commit | Stricter; two of 450 seeds failed without the second rule |
 | `AdminCommandsIT` uses the printed order IDs | It failed once after a `BUSY` |
 | Several planted bugs quote the changed code, and `resend-a-closed-login` names a new test | Another fix also covers its former test |
+| `NextDayDeliveryIT` expects a wait for members that read nothing; the unit tests of the 9 s rule went with it | [Bug 1200](bugs/1200-next-day-abandons-slow-reader.md) |

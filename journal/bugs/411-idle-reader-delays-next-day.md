@@ -1,15 +1,14 @@
 # Bug 411: A connected member that reads nothing delays next-day by minutes
 
-Status: fixed.
+Status: a stated limit.
 
 **Found by.** An independent tester who acted as an operator.
 
-**Symptom.** `next-day` waited 300 s and failed, and its repeat waited again.
+**Symptom.** `next-day` waits 300 s and fails, and its repeat waits again.
 
-**Cause.** The wait did not tell a slow reader from one that does not read.
+**Cause.** The wait does not tell a slow reader from one that sends heartbeats and reads nothing.
 
-**Fix.** Nodes report how many bytes the reader's host has acknowledged, while the backlog waits for the reader and not for a replica. After 9 s with less than 4 KiB of progress, the reader is only named in the warning. The count of missing reports would not do: a FIX session's falls only when it answers the last TestRequest.
+**Attempt.** Release 0.4.0 gave up on a reader whose host had acknowledged less than 4 KiB in 9 s. That discarded the reports of members that were reading, in [bug 721](721-next-day-misjudges-proxied-reader.md) and [bug 1200](1200-next-day-abandons-slow-reader.md),
+which shows why a sender cannot tell the two apart. The command names the reader after 5 s, and the operator can repeat it with a lower `--delivery-timeout`.
 
-**Test.** `DeliveryWaitTest.shouldAwaitAReaderOnlyWhileItReadsMoreThanHeartbeats` and `NextDayDeliveryIT.shouldNotAwaitConnectedMembersThatReadNothing`.
-
-**Cost.** A reader that needs more than 9 s for the contents of its own receive buffer counts as not reading.
+**Test.** `NextDayDeliveryIT.shouldAwaitConnectedMembersThatShowNoProgress` asserts the wait and the repeat.

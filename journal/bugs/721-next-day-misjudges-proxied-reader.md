@@ -8,8 +8,6 @@ Status: fixed.
 
 **Cause.** The primary stated the acknowledged offset of its socket to the proxy. The buffers of the proxy's two sockets hold megabytes, and open their windows in large steps. That offset also counted probe replies, so it grew for a member that read nothing.
 
-**Fix.** A proxy's heartbeat carries the acknowledged offset of the member's own socket, in a field that was 0. The primary uses that, also for drop copies.
+**Fix.** At first, a proxy reported the offset of the member's own socket. That too advances in large steps, so [bug 1200](1200-next-day-abandons-slow-reader.md) deleted the rule.
 
-**Test.** `ReaderProgressTest`.
-
-**Cost.** Four `ioctl` calls per second for each proxied connection.
+**Test.** `NextDayDeliveryIT.shouldAwaitConnectedMembersThatShowNoProgress`.

@@ -338,7 +338,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [408](408-releases-share-a-version.md) | fixed | Releases that cannot work together have the same version |
 | [409](409-halt-shown-as-open.md) | fixed | After a cold start, the console shows a halted market as open |
 | [410](410-cancel-by-latest-id.md) | fixed | A cancel by an order's latest ID gets NOT_OPEN |
-| [411](411-idle-reader-delays-next-day.md) | fixed | A connected member that reads nothing delays next-day by minutes |
+| [411](411-idle-reader-delays-next-day.md) | a stated limit | A connected member that reads nothing delays next-day by minutes |
 | [412](412-restart-stops-a-healthy-node.md) | fixed | `wex admin restart` stops a node that cannot start again |
 | [413](413-start-waits-for-a-refused-election.md) | fixed | `cluster start` prints "recovering" until its timeout after a restore |
 | [414](414-order-without-a-backup.md) | fixed | An idle primary sequences an order 100 ms after both backups died |
@@ -520,3 +520,4 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [1065](1065-unfenced-site-trades-on.md) | a [stated limit](../../docs/standby.md#the-old-site) | An old site that is not fenced goes on acknowledging |
 | [1066](1066-delayed-login-ends-successor.md) | fixed | A closed login that is delayed on its link ends a successor |
 | [1080](1080-fix-shard-stays-behind-after-a-pause.md) | fixed | After a pause in an overload, a FIX shard's cancels fall behind without bound |
+| [1200](1200-next-day-abandons-slow-reader.md) | fixed | `next-day` discards the reports of a reader whose window opens rarely |

@@ -62,15 +62,8 @@ final class BacklogPoller {
         ABSENT
     }
 
-    /**
-     * {@code reader} is an account or a set of nodes. {@code problem} applies unless it is complete. {@code readOffset}
-     * is as in {@link Backlog}.
-     */
-    record Delivery(String reader, State state, String problem, long readOffset) {
-        Delivery(String reader, State state, String problem) {
-            this(reader, state, problem, Backlog.NO_OFFSET);
-        }
-    }
+    /** {@code reader} is an account or a set of nodes. {@code problem} applies unless it is complete. */
+    record Delivery(String reader, State state, String problem) {}
 
     BacklogPoller(AdminClient client, int nextPartitionCount) {
         this.client = client;
@@ -228,8 +221,7 @@ final class BacklogPoller {
                 State state = backlog.connected() ? State.LAGGING : State.ABSENT;
                 String problem = backlog.count() + (account.protocol().isFix() ? " unconfirmed" : " unsent")
                         + " reports, " + (backlog.connected() ? "connected" : "not connected");
-                deliveries.add(new Delivery(
-                        reader, backlog.count() == 0 ? State.COMPLETE : state, problem, backlog.readOffset()));
+                deliveries.add(new Delivery(reader, backlog.count() == 0 ? State.COMPLETE : state, problem));
             } else if (sessionsWithReports.contains(account.session())) {
                 deliveries.add(new Delivery(reader, State.ABSENT, "no node that answers knows which reports it has"));
             }

@@ -1,6 +1,5 @@
 package com.wakefield.wex.cli.admin;
 
-import com.wakefield.wex.admin.DeliveryOperations.Backlog;
 import com.wakefield.wex.cli.admin.BacklogPoller.Delivery;
 import com.wakefield.wex.cli.admin.BacklogPoller.State;
 import java.time.Duration;
@@ -14,19 +13,15 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Delays the next day, which discards the nodes' backlogs, while readers catch up. */
+/**
+ * Delays the next day, which discards the nodes' backlogs, while readers catch up. A connected reader is awaited even
+ * without visible progress, because a slow reader's TCP window opens in steps of up to megabytes.
+ */
 final class DeliveryWait {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
 
-    /** With the interval of the polls, a reader that reads nothing delays the next day by less than 10 s. */
-    static final Duration STALL_TIMEOUT = Duration.ofSeconds(9);
-
-    /** More than the heartbeats of one {@link #STALL_TIMEOUT}, which a host acknowledges for an idle reader too. */
-    private static final int MIN_PROGRESS_BYTES = 4_096;
-
     private final Duration timeout;
-    private final Duration stallTimeout;
     private final Duration reconnectTimeout;
 
     /** Keeps a reader whose node has failed since, and which is therefore missing from later polls. */
@@ -34,19 +29,11 @@ final class DeliveryWait {
 
     private final Map<String, Long> lastLaggingTimesNs = new HashMap<>();
 
-    private final Map<String, Progress> progressByReader = new HashMap<>();
-
-    private record Progress(long readOffset, long timeNs) {}
-
     /** {@code problems} has a line for each reader that may lack output. */
     record Result(boolean timedOut, List<String> problems) {}
 
-    /**
-     * A lagging reader that disconnects, as in a failover, has {@code reconnectTimeout} to return. One that reads
-     * nothing for {@code stallTimeout} is not awaited.
-     */
-    DeliveryWait(Duration timeout, Duration reconnectTimeout, Duration stallTimeout) {
-        this.stallTimeout = stallTimeout;
+    /** A lagging reader that disconnects, as in a failover, has {@code reconnectTimeout} to return. */
+    DeliveryWait(Duration timeout, Duration reconnectTimeout) {
         this.timeout = timeout;
         this.reconnectTimeout = reconnectTimeout;
     }
@@ -72,31 +59,12 @@ final class DeliveryWait {
         return new Result(false, problems);
     }
 
-    /** Returns whether the backlog has waited for the reader, without progress, for the stall timeout. */
-    private boolean updateProgress(Delivery delivery, long nowNs) {
-        if (delivery.readOffset() == Backlog.NO_OFFSET) {
-            progressByReader.remove(delivery.reader());
-            return false;
-        }
-        Progress last = progressByReader.get(delivery.reader());
-        // A new connection starts at a lower offset.
-        if (last == null || Math.abs(delivery.readOffset() - last.readOffset()) >= MIN_PROGRESS_BYTES) {
-            progressByReader.put(delivery.reader(), new Progress(delivery.readOffset(), nowNs));
-            return false;
-        }
-        return nowNs - last.timeNs() >= stallTimeout.toNanos();
-    }
-
     /** Returns the problems, those of the awaited readers first. */
     private List<String> recordDeliveries(List<Delivery> deliveries, long nowNs) {
         for (Delivery delivery : deliveries) {
             String reader = delivery.reader();
-            boolean isStalled = updateProgress(delivery, nowNs);
             if (delivery.state() == State.COMPLETE) {
                 problemsByReader.remove(reader);
-                lastLaggingTimesNs.remove(reader);
-            } else if (isStalled) {
-                problemsByReader.put(reader, delivery.problem() + " but not reading");
                 lastLaggingTimesNs.remove(reader);
             } else {
                 problemsByReader.put(reader, delivery.problem());

@@ -243,8 +243,7 @@ final class NextDayCommand extends TopologyCommand {
     /** Returns a line for each reader that may lack output. A lagging one fails the command unless {@code isRepeat}. */
     private List<String> waitForReaders(AdminClient client, boolean isRepeat) {
         BacklogPoller poller = new BacklogPoller(client, getPartitionCount(client.getConfig()));
-        DeliveryWait.Result result = new DeliveryWait(
-                        Duration.ofSeconds(deliveryTimeoutSeconds), client.getTimeout(), DeliveryWait.STALL_TIMEOUT)
+        DeliveryWait.Result result = new DeliveryWait(Duration.ofSeconds(deliveryTimeoutSeconds), client.getTimeout())
                 .waitForReaders(poller::pollDeliveries, this::printProgress);
         if (result.timedOut() && !isRepeat) {
             throw new IllegalStateException(

@@ -10,7 +10,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class DeliveryWaitTest {
@@ -49,20 +48,10 @@ class DeliveryWaitTest {
                 .isEqualTo(new Result(false, List.of("fix-1: 9 reports")));
     }
 
-    @Test
-    void shouldAwaitAReaderOnlyWhileItReadsMoreThanHeartbeats() {
-        List<List<Delivery>> polls = LongStream.of(0, 10_000, 20_000, 20_100)
-                .mapToObj(readOffset -> List.of(new Delivery("fix-1", State.LAGGING, "9 reports", readOffset)))
-                .toList();
-
-        assertThat(waitThroughPolls(LONG_TIMEOUT, polls))
-                .isEqualTo(new Result(false, List.of("fix-1: 9 reports but not reading")));
-    }
-
     /** The next day begins after the last of {@code polls}, each of which must be read. */
     private static Result waitThroughPolls(Duration reconnectTimeout, List<List<Delivery>> polls) {
         Queue<List<Delivery>> remainingPolls = new ArrayDeque<>(polls);
-        Result result = new DeliveryWait(LONG_TIMEOUT, reconnectTimeout, Duration.ZERO)
+        Result result = new DeliveryWait(LONG_TIMEOUT, reconnectTimeout)
                 .waitForReaders(() -> Optional.ofNullable(remainingPolls.poll()), progress -> {});
         assertThat(remainingPolls).isEmpty();
         return result;

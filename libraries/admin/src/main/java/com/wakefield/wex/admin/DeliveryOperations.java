@@ -59,20 +59,8 @@ public final class DeliveryOperations {
      *
      * @param reader the session of an account, or a publisher's partition
      * @param count of reports. For a publisher, 1 until it has stored the end of its ITCH session
-     * @param readOffset how many bytes the reader's host has acknowledged, while the backlog waits for the reader.
-     *     Otherwise {@link #NO_OFFSET}
      */
-    public record Backlog(int reader, boolean connected, long count, long readOffset) {
-        public static final long NO_OFFSET = -1;
-
-        public Backlog(int reader, boolean connected, long count) {
-            this(reader, connected, count, NO_OFFSET);
-        }
-
-        public Backlog withReadOffset(long offset) {
-            return new Backlog(reader, connected, count, offset);
-        }
-    }
+    public record Backlog(int reader, boolean connected, long count) {}
 
     /**
      * One node's readers on the day {@code dayCounter}.

@@ -89,13 +89,6 @@ public final class ByteConnection {
         return getPendingBytes() == 0 && socket.readUnacknowledgedBytes() == 0;
     }
 
-    /**
-     * Returns the offset in the TCP stream up to which the peer's host has acknowledged. The connection must be open.
-     */
-    public long readAcknowledgedOffset() {
-        return output.getWrittenBytes() - socket.readUnacknowledgedBytes();
-    }
-
     public boolean isClosed() {
         return closed;
     }

@@ -62,7 +62,7 @@ final class ClockRefresher implements ByteConnection.Handler {
         FixTransport transport = new FixTransport(
                 loop, loop.getNetwork().connect(primaryEndpoint), new ArrivalEstimator(loop), null, this);
         ProxyLink link = transport.openProxyLink();
-        link.startProxying(() -> 0);
+        link.startProbes();
         long startNs = loop.getNowNs();
         loop.createTimer(() -> finishSampling(transport, link, startNs)).schedule(SAMPLING_DURATION_NS);
     }

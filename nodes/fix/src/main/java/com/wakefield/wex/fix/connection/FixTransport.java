@@ -6,7 +6,6 @@ import com.wakefield.wex.transport.Socket;
 import com.wakefield.wex.transport.timing.ArrivalEstimator;
 import com.wakefield.wex.transport.timing.OrderLimits;
 import java.nio.ByteBuffer;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The bytes of one FIX connection, through a {@link ProxyLink} if it is proxied and a {@link TlsLayer} if set. */
@@ -110,12 +109,6 @@ public final class FixTransport implements ByteConnection.Handler {
         }
         readEnabled = enabled;
         connection.setReadEnabled(enabled);
-    }
-
-    /** Returns how many bytes the member's host has acknowledged, here or at a backup's proxy. */
-    public long readAcknowledgedOffset() {
-        OptionalLong proxiedOffset = proxyLink == null ? OptionalLong.empty() : proxyLink.findMemberOffset();
-        return isClosed() ? 0 : proxiedOffset.orElseGet(connection::readAcknowledgedOffset);
     }
 
     public boolean isClosed() {

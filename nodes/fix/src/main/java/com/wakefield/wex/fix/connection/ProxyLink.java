@@ -12,9 +12,7 @@ import com.wakefield.wex.transport.liveness.LinkProber;
 import com.wakefield.wex.transport.timing.ArrivalEstimator;
 import com.wakefield.wex.transport.timing.PeerClock;
 import java.nio.ByteBuffer;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /**
  * One end of the connection between a {@link SocketProxy} and the primary. It carries a member's bytes, outside of TLS,
@@ -25,8 +23,7 @@ import java.util.function.LongSupplier;
  * uint8   type: data, probe, probe reply or heartbeat
  * uint16  payload length
  * uint16  queuedUs: how long the data, or the probe that is answered, has waited at the sender
- * int64   timeNs, on the primary's monotonic clock: when the data reached the proxy, or when the reply was sent.
- *         In a proxy's heartbeat, 1 plus the bytes that the member's host has acknowledged; 0 before release 0.5.0
+ * int64   timeNs, on the primary's monotonic clock: when the data reached the proxy, or when the reply was sent
  * </pre>
  *
  * Frames need no authentication, because a sender can only add to the wait of its own orders, and is disconnected if it
@@ -41,7 +38,6 @@ final class ProxyLink implements LinkProber.Link {
     private static final int HEADER_LENGTH = 14;
     private static final int MAX_PAYLOAD_LENGTH = Character.MAX_VALUE;
     private static final long NO_TIME = Long.MAX_VALUE;
-    private static final long NO_OFFSET = -1;
 
     /** Any stated time is limited to this age, so that differences cannot overflow. */
     private static final long MAX_DELAY_NS = SECONDS.toNanos(60);
@@ -76,9 +72,6 @@ final class ProxyLink implements LinkProber.Link {
     /** A proxy waits for each reply, so one read has at most one probe. */
     private boolean hasReadProbe;
 
-    private LongSupplier memberOffsetReader = () -> NO_OFFSET;
-    private long memberOffset = NO_OFFSET;
-
     /** {@code handler} gets the payloads of {@code connection}, up to {@code inputCapacity} bytes at a time. */
     ProxyLink(
             EventLoop loop,
@@ -105,9 +98,8 @@ final class ProxyLink implements LinkProber.Link {
         return firstByte == VERSION_1;
     }
 
-    /** Call this at the proxy's end, which needs the primary's clock and reports the member's acknowledged offset. */
-    void startProxying(LongSupplier offsetReader) {
-        memberOffsetReader = offsetReader;
+    /** Call this at the proxy's end, which needs the primary's clock. */
+    void startProbes() {
         prober.start();
     }
 
@@ -139,11 +131,6 @@ final class ProxyLink implements LinkProber.Link {
     /** Returns the earliest time at which the latest payload can have reached the proxy. */
     long getArrivalNs() {
         return Math.min(arrivalEstimator.getArrivalNs() - queuedNs, proxyArrivalNs);
-    }
-
-    /** Returns how many bytes the member's host has acknowledged to the proxy, if the proxy has reported that. */
-    OptionalLong findMemberOffset() {
-        return memberOffset < 0 ? OptionalLong.empty() : OptionalLong.of(memberOffset);
     }
 
     /** Returns the latest payload's wait in the proxy. */
@@ -179,7 +166,7 @@ final class ProxyLink implements LinkProber.Link {
     }
 
     private void onHeartbeatInterval() {
-        appendHeader(HEARTBEAT, 0, 0, memberOffsetReader.getAsLong() + 1);
+        appendHeader(HEARTBEAT, 0, 0, 0);
         connection.flush();
         if (connection.isReadEnabled() && ++silentIntervalCount > MAX_SILENT_INTERVAL_COUNT) {
             connection.close();
@@ -204,7 +191,6 @@ final class ProxyLink implements LinkProber.Link {
             appendHeader(PROBE_REPLY, 0, loop.getNowNs() - arrivalEstimator.getArrivalNs(), loop.getNowNs());
             connection.flush();
         } else if (type == HEARTBEAT && loop.getNowNs() >= nextProbeNs) {
-            memberOffset = timeNs - 1;
             nextProbeNs += MIN_PROBE_INTERVAL_NS;
         } else if (type == PROBE_REPLY && prober.isAwaitingReply()) {
             prober.onReply(timeNs, waitNs, arrivalEstimator.getArrivalNs());

@@ -39,7 +39,7 @@ public final class SocketProxy {
         this.link = primary.openProxyLink();
         this.clockRefresher = new ClockRefresher(loop, primaryEndpoint, link.getPeerClock());
         this.readTimer = loop.createTimer(this::updateReading);
-        link.startProxying(member::readAcknowledgedOffset);
+        link.startProbes();
     }
 
     /** Returns a probe that needs the primary's reply, because a middlebox can accept a connection and pass no data. */

@@ -231,8 +231,7 @@ final class ActiveSession {
         return new Backlog(
                 account.session(),
                 protocol != null,
-                missingCount + Math.max(0, endPosition - reports.getConfirmedPosition()),
-                protocol == null || missingCount > 0 ? Backlog.NO_OFFSET : protocol.readAcknowledgedOffset());
+                missingCount + Math.max(0, endPosition - reports.getConfirmedPosition()));
     }
 
     void scheduleSending() {

@@ -93,10 +93,6 @@ final class SessionProtocol {
         }
     }
 
-    long readAcknowledgedOffset() {
-        return transport.readAcknowledgedOffset();
-    }
-
     void onLogon(Logon logon) {
         LOG.info("{} logged on with MsgSeqNum {}", account.credentials(), logon.msgSeqNum());
         sender.setReadsContraMember(logon.readsContraMember());

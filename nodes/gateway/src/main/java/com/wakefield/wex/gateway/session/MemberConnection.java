@@ -211,11 +211,8 @@ public final class MemberConnection implements ConnectionHandler {
             long endOffset = reportsEndOffset < 0
                     ? connection.getOutputEndOffset() - connection.getPendingBytes()
                     : reportsEndOffset;
-            long readOffset = connection.readAcknowledgedOffset();
-            sent.addBufferedBytes(endOffset - readOffset);
-            boolean awaitsReader = connection.isWriteBlocked() || readOffset < endOffset;
-            return sent.computeBacklog(endsBySession, true)
-                    .withReadOffset(awaitsReader ? readOffset : Backlog.NO_OFFSET);
+            sent.addBufferedBytes(endOffset - connection.readAcknowledgedOffset());
+            return sent.computeBacklog(endsBySession, true);
         });
     }
 

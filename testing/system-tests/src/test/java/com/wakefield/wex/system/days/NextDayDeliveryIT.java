@@ -107,7 +107,7 @@ class NextDayDeliveryIT extends SystemTestBase {
     }
 
     @Test
-    void shouldNotAwaitConnectedMembersThatReadNothing() throws IOException {
+    void shouldAwaitConnectedMembersThatShowNoProgress() throws IOException {
         createCluster("--fix-shards 1 --sessions 2");
         Path undeliveredFile = getUndeliveredFile();
         int firstDay = loadClusterConfig().tradingDay();
@@ -125,15 +125,19 @@ class NextDayDeliveryIT extends SystemTestBase {
             loop.createTimer(() -> dropCopy.send(Frames.encode(new HeartbeatEncoder(), heartbeat -> {})))
                     .scheduleRepeating(MILLISECONDS.toNanos(200));
 
-            WexProcess nextDay = startNextDay("");
-            loop.runUntil(() -> !nextDay.getHandle().isAlive(), 0);
+            // A slow reader's window can stay closed for as long, while it processes its receive buffer.
+            WexProcess firstAttempt = startNextDay("--delivery-timeout 12");
+            loop.runUntil(() -> !firstAttempt.getHandle().isAlive(), 0);
+            firstAttempt.expectFailure("repeat the command", "drop-copy-1");
+            assertThat(loadClusterConfig().tradingDay()).isEqualTo(firstDay);
 
-            nextDay.expectSuccess();
-            assertThat(TextFiles.read(undeliveredFile)
-                            .lines()
-                            .filter(line -> line.endsWith("connected but not reading")))
-                    .extracting(line -> line.substring(0, line.indexOf(':')))
-                    .containsExactlyInAnyOrder("drop-copy-1", "fix-drop-copy-1");
+            WexProcess repeat = startNextDay("--delivery-timeout 0");
+            loop.runUntil(() -> !repeat.getHandle().isAlive(), 0);
+
+            repeat.expectSuccess();
+            assertThat(TextFiles.read(undeliveredFile).lines())
+                    .anyMatch(line -> line.startsWith("drop-copy-1: "))
+                    .anyMatch(line -> line.startsWith("fix-drop-copy-1: "));
             assertThat(runWex("order reports --dir D/days/" + firstDay + " --session drop-copy-1")
                             .lines())
                     .filteredOn(line -> line.startsWith("filled "))
