@@ -17,7 +17,9 @@ import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.nio.channels.UnresolvedAddressException;
 import java.util.List;
+import java.util.OptionalLong;
 import org.agrona.CloseHelper;
+import org.agrona.concurrent.NanoClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +32,14 @@ public final class ItchClient implements AutoCloseable {
     private static final int SESSION_LENGTH = 10;
     private static final byte END_OF_SNAPSHOT = 'G';
 
-    /** A publisher sends a heartbeat each second, and answers a login within two. */
+    /** A publisher answers a login within 2 s. */
     private static final long SILENCE_TIMEOUT_NS = SECONDS.toNanos(3);
+
+    /** A publisher sends something at least every 200 ms. This leaves time for one retransmission. */
+    private static final long FAILOVER_TIMEOUT_NS = MILLISECONDS.toNanos(600);
+
+    /** How long a publisher that is down may take to return with a session that the others lack. */
+    private static final long OTHER_DAY_TIMEOUT_NS = SECONDS.toNanos(30);
 
     private static final long RETRY_DELAY_NS = MILLISECONDS.toNanos(100);
     private static final long MAX_WAIT_MS = 100;
@@ -39,10 +47,15 @@ public final class ItchClient implements AutoCloseable {
     private final ItchOptions options;
     private final ItchListener listener;
     private final Selector selector;
+    private final NanoClock clock;
     private @Nullable Attempt attempt;
+
+    /** Stays connected until another login is accepted, because all publishers may have paused. */
+    private @Nullable Attempt silentAttempt;
+
     private String session;
     private long nextSequence;
-    private long nextAttemptNs = System.nanoTime();
+    private long nextAttemptNs;
     private int serverIndex;
 
     /** Since the last accepted login. */
@@ -53,12 +66,21 @@ public final class ItchClient implements AutoCloseable {
     /** The number of consecutive attempts that have failed with {@link SessionRefusal#OTHER_DAY}. */
     private int otherDayRefusalCount;
 
+    /** Present while every answer since {@link #OTHER_DAY_TIMEOUT_NS} before it has been that refusal. */
+    private OptionalLong otherDayDeadlineNs = OptionalLong.empty();
+
     /** The replacement is of an earlier day, which GLIMPSE does not serve, so it is read from sequence 1. */
     private boolean skipsSnapshot;
 
     private boolean hasPartialSnapshot;
 
     public ItchClient(ItchOptions options, ItchListener listener) throws IOException {
+        this(options, listener, System::nanoTime);
+    }
+
+    ItchClient(ItchOptions options, ItchListener listener, NanoClock clock) throws IOException {
+        this.clock = clock;
+        this.nextAttemptNs = clock.nanoTime();
         this.options = options;
         this.listener = listener;
         this.session = options.session();
@@ -84,13 +106,13 @@ public final class ItchClient implements AutoCloseable {
      *
      * @param timeoutMs how long to wait for input at most; 0 returns at once
      * @throws IllegalStateException if a publisher refuses the credentials, the session is of another day and no
-     *     publisher has it, or the client is closed
+     *     publisher has it or those that may have it are down for 30 s, or the client is closed
      */
     public void poll(long timeoutMs) throws IOException {
         if (isClosed()) {
             throw new IllegalStateException("the ITCH client is closed");
         }
-        if (attempt == null && System.nanoTime() - nextAttemptNs >= 0) {
+        if (attempt == null && clock.nanoTime() - nextAttemptNs >= 0) {
             // A replaced session is given up only once every publisher has been tried.
             attempt = new Attempt(session.isEmpty()
                     || (!replacementSession.isEmpty()
@@ -101,6 +123,9 @@ public final class ItchClient implements AutoCloseable {
                 selector.select(Math.min(timeoutMs, MAX_WAIT_MS));
             } else {
                 selector.selectNow();
+            }
+            if (silentAttempt != null && selector.selectedKeys().contains(silentAttempt.channel.keyFor(selector))) {
+                resumeSilentAttempt();
             }
             selector.selectedKeys().clear();
         }
@@ -119,7 +144,32 @@ public final class ItchClient implements AutoCloseable {
         if (attempt != null) {
             attempt.disconnect();
         }
+        closeSilentAttempt();
         CloseHelper.quietClose(selector);
+    }
+
+    private void resumeSilentAttempt() {
+        if (attempt != null) {
+            attempt.disconnect();
+        }
+        attempt = silentAttempt;
+        silentAttempt = null;
+        clearFailures();
+    }
+
+    private void closeSilentAttempt() {
+        if (silentAttempt != null) {
+            CloseHelper.quietClose(silentAttempt.channel);
+            silentAttempt = null;
+        }
+    }
+
+    private void clearFailures() {
+        failureCount = 0;
+        otherDayRefusalCount = 0;
+        otherDayDeadlineNs = OptionalLong.empty();
+        replacementSession = "";
+        skipsSnapshot = false;
     }
 
     /** One connection. After it has ended, it ignores what Nassau still has in its buffer. */
@@ -130,7 +180,7 @@ public final class ItchClient implements AutoCloseable {
         private final SocketChannel channel = SocketChannel.open();
         private final LoginResponse response = new LoginResponse();
         private @Nullable SoupBinTCPClient client;
-        private long lastInputNs = System.nanoTime();
+        private long lastInputNs = clock.nanoTime();
         private String snapshotSession = "";
 
         private boolean isInListener;
@@ -158,10 +208,16 @@ public final class ItchClient implements AutoCloseable {
                 length = response.isAccepted() ? receivePackets(client) : readLoginResponse();
             }
             if (length > 0) {
-                lastInputNs = System.nanoTime();
+                lastInputNs = clock.nanoTime();
             }
-            if (length < 0 || System.nanoTime() - lastInputNs > SILENCE_TIMEOUT_NS) {
+            long silenceNs = clock.nanoTime() - lastInputNs;
+            boolean isLive = attempt == this && response.isAccepted() && !isSnapshot;
+            if (length < 0 || (!isLive && silenceNs > SILENCE_TIMEOUT_NS)) {
                 fail(length < 0 ? "the publisher has closed the connection" : "the publisher is silent");
+            } else if (isLive && silenceNs > FAILOVER_TIMEOUT_NS) {
+                silentAttempt = this;
+                attempt = null;
+                recordFailure("the publisher is silent");
             } else if (client != null && attempt == this) {
                 client.keepAlive();
             }
@@ -187,10 +243,15 @@ public final class ItchClient implements AutoCloseable {
                 replacementSession = name.length() == SESSION_LENGTH ? name : "";
             }
             fail(cause);
+            long deadlineNs = otherDayDeadlineNs.orElse(clock.nanoTime() + OTHER_DAY_TIMEOUT_NS);
+            otherDayDeadlineNs =
+                    SessionRefusal.OTHER_DAY.matches(cause) ? OptionalLong.of(deadlineNs) : OptionalLong.empty();
             if (isSnapshot && !replacementSession.isEmpty() && SessionRefusal.OTHER_DAY.matches(cause)) {
                 skipsSnapshot = true;
                 otherDayRefusalCount = 0;
-            } else if (otherDayRefusalCount >= options.servers().size()) {
+                otherDayDeadlineNs = OptionalLong.empty();
+            } else if (otherDayRefusalCount >= options.servers().size()
+                    || (otherDayDeadlineNs.isPresent() && clock.nanoTime() - deadlineNs >= 0)) {
                 if (!replacementSession.isEmpty()) {
                     session = replacementSession;
                     nextSequence = 1;
@@ -202,10 +263,8 @@ public final class ItchClient implements AutoCloseable {
         }
 
         private void onLoginAccepted(String name, long sequence) throws IOException {
-            failureCount = 0;
-            otherDayRefusalCount = 0;
-            replacementSession = "";
-            skipsSnapshot = false;
+            closeSilentAttempt();
+            clearFailures();
             if (startsAnew && name.equals(session)) {
                 disconnect();
                 return;
@@ -248,12 +307,16 @@ public final class ItchClient implements AutoCloseable {
         void fail(String cause) {
             if (attempt == this) {
                 disconnect();
-                serverIndex++;
-                otherDayRefusalCount = SessionRefusal.OTHER_DAY.matches(cause) ? otherDayRefusalCount + 1 : 0;
-                nextAttemptNs =
-                        System.nanoTime() + (++failureCount < options.servers().size() ? 0 : RETRY_DELAY_NS);
-                listener.onConnectionError(server, cause);
+                recordFailure(cause);
             }
+        }
+
+        private void recordFailure(String cause) {
+            serverIndex++;
+            otherDayRefusalCount = SessionRefusal.OTHER_DAY.matches(cause) ? otherDayRefusalCount + 1 : 0;
+            nextAttemptNs =
+                    clock.nanoTime() + (++failureCount < options.servers().size() ? 0 : RETRY_DELAY_NS);
+            listener.onConnectionError(server, cause);
         }
 
         void disconnect() {

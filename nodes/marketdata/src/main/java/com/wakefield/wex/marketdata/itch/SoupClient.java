@@ -19,10 +19,13 @@ public final class SoupClient {
     /** Far above the 50 bytes of the longest ITCH message, and far below a datagram. */
     public static final int MAX_MESSAGE_LENGTH = 512;
 
-    private static final long CHECK_INTERVAL_NS = MILLISECONDS.toNanos(250);
+    private static final long CHECK_INTERVAL_NS = MILLISECONDS.toNanos(100);
 
-    /** A publisher sends something every second, but a login may wait for 1.9 s. */
-    private static final int MAX_SILENT_CHECK_COUNT = 9;
+    /** After a login, a publisher sends something at least every 200 ms. */
+    private static final int SILENCE_CHECK_COUNT = 5;
+
+    /** A login may wait for 1.9 s. */
+    private static final int MAX_SILENT_CHECK_COUNT = 24;
 
     private final Listener listener;
     private final ByteConnection connection;
@@ -40,6 +43,9 @@ public final class SoupClient {
 
         /** Follows the messages of one read. */
         void onBatchEnd();
+
+        /** The publisher has missed its heartbeats. The connection stays open for another 2 s. */
+        default void onSilence() {}
 
         /** Precedes {@link #onClose}. */
         void onEndOfSession();
@@ -73,6 +79,11 @@ public final class SoupClient {
         return isLoggedIn && !connection.isClosed();
     }
 
+    /** Returns whether there has been no input since {@link Listener#onSilence}. */
+    public boolean isSilent() {
+        return isLoggedIn && silentCheckCount >= SILENCE_CHECK_COUNT;
+    }
+
     /** Pauses or resumes reading. A pause does not count as the server's silence. */
     public void setReadEnabled(boolean enabled) {
         connection.setReadEnabled(enabled);
@@ -87,6 +98,9 @@ public final class SoupClient {
         if (connection.isReadEnabled() && ++silentCheckCount > MAX_SILENT_CHECK_COUNT) {
             close("the publisher is silent");
         } else if (isLoggedIn) {
+            if (silentCheckCount == SILENCE_CHECK_COUNT && connection.isReadEnabled()) {
+                listener.onSilence();
+            }
             connection.appendBytes(SoupPackets.encodePacket(SoupPackets.CLIENT_HEARTBEAT, ""));
             connection.flush();
         }

@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
  * The server's end of one SoupBinTCP connection. A debug packet gives the cause of every rejection or disconnection.
  */
 final class SoupConnection implements ByteConnection.Handler {
-    private static final long CHECK_INTERVAL_NS = MILLISECONDS.toNanos(500);
+    /** A heartbeat follows each interval without output, so a reader can leave a frozen publisher within a second. */
+    private static final long CHECK_INTERVAL_NS = MILLISECONDS.toNanos(100);
+
     private static final long IDLE_TIMEOUT_NS = SECONDS.toNanos(15);
 
     /**

@@ -55,13 +55,13 @@ public final class MoldChannel {
     private final Timer heartbeatTimer;
     private final Timer endTimer;
     private ClusterConfig cluster;
-    private @Nullable SoupClient upstream;
+    private @Nullable Upstream active;
+    private @Nullable Upstream candidate;
     private int publisherIndex;
     private long sentSequence;
     /** Whether the next login asks for the message that follows the window. */
     private boolean continuesWindow;
 
-    private boolean startsBackfill;
     private String loggedCause = "";
 
     /** Throws an UncheckedIOException if the request port cannot be bound, or a destination has no route. */
@@ -88,29 +88,40 @@ public final class MoldChannel {
 
     /** Returns whether readers may still be waiting for the end of the session. */
     public boolean isSendingSession() {
-        return (isLoggedIn() && !window.hasEnded()) || endTimer.isScheduled();
+        return (!window.getSession().isEmpty() && !window.hasEnded()) || endTimer.isScheduled();
     }
 
     public void collectMetrics(MetricSink sink) {
         sink.addGauge(
                 "mold_channel_ready",
                 "1 if a MoldUDP64 channel has a publisher, or its session has ended.",
-                isLoggedIn() || window.hasEnded() ? 1 : 0,
+                hasPublisher() || window.hasEnded() ? 1 : 0,
                 "request_port",
                 Integer.toString(config.requestPort()));
     }
 
-    private boolean isLoggedIn() {
-        return upstream != null && upstream.isLoggedIn();
+    private boolean hasPublisher() {
+        return active != null && !requireNonNull(active.client).isSilent();
     }
 
     private void startLogin() {
-        startsBackfill = false;
-        upstream = continuesWindow
-                ? tryLogIn(window.getSession(), window.getNextSequence(), new UpstreamListener())
-                : tryLogIn("", 0, new UpstreamListener());
-        if (upstream == null) {
+        candidate = new Upstream();
+        if (candidate.client == null) {
+            candidate = null;
             onUpstreamLost("there is no itch account " + config.username());
+        }
+    }
+
+    private void stopLogin() {
+        Upstream pending = candidate;
+        candidate = null;
+        loginTimer.cancel();
+        closeUpstream(pending);
+    }
+
+    private static void closeUpstream(@Nullable Upstream upstream) {
+        if (upstream != null) {
+            requireNonNull(upstream.client).close("another login replaces this one");
         }
     }
 
@@ -140,7 +151,7 @@ public final class MoldChannel {
 
     /** A channel without a publisher is silent, so that its readers can tell that from a quiet market. */
     private void sendHeartbeat() {
-        if ((isLoggedIn() || window.hasEnded()) && sentSequence <= window.getNextSequence()) {
+        if ((hasPublisher() || window.hasEnded()) && sentSequence <= window.getNextSequence()) {
             sendPacket();
         }
     }
@@ -153,19 +164,29 @@ public final class MoldChannel {
         heartbeatTimer.scheduleRepeating(HEARTBEAT_INTERVAL_NS);
     }
 
-    private final class UpstreamListener implements SoupClient.Listener {
+    /** One login: first the candidate, then possibly the active one. */
+    private final class Upstream implements SoupClient.Listener {
+        private final int ownPublisherIndex = publisherIndex;
+        private final @Nullable SoupClient client =
+                continuesWindow ? tryLogIn(window.getSession(), window.getNextSequence(), this) : tryLogIn("", 0, this);
+
         @Override
         public void onLogin(String session, long nextSequence) {
-            if (!window.isContinuedBy(session, nextSequence)) {
-                window.continueAt(session, Math.max(1, nextSequence - BACKFILL_MESSAGE_COUNT));
-                sentSequence = nextSequence;
-                startsBackfill = window.getNextSequence() < nextSequence;
-            }
+            Upstream previous = active;
+            active = this;
+            candidate = null;
+            closeUpstream(previous);
             continuesWindow = true;
             loggedCause = "";
             backoff.resetDelay();
-            if (startsBackfill) {
-                requireNonNull(upstream).close("the channel reads earlier messages first");
+            if (!window.isContinuedBy(session, nextSequence)) {
+                window.continueAt(session, Math.max(1, nextSequence - BACKFILL_MESSAGE_COUNT));
+                sentSequence = nextSequence;
+                if (window.getNextSequence() < nextSequence) {
+                    active = null;
+                    closeUpstream(this);
+                    loginTimer.schedule(0);
+                }
             }
         }
 
@@ -179,6 +200,17 @@ public final class MoldChannel {
             while (sentSequence < window.getNextSequence()) {
                 sendPacket();
             }
+            if (this == active) {
+                stopLogin();
+                publisherIndex = ownPublisherIndex;
+                backoff.resetDelay();
+            }
+        }
+
+        /** This connection stays until another login is accepted, because all publishers may have paused. */
+        @Override
+        public void onSilence() {
+            onUpstreamLost("the publisher is silent");
         }
 
         @Override
@@ -191,9 +223,18 @@ public final class MoldChannel {
 
         @Override
         public void onClose(String cause) {
-            if (startsBackfill) {
-                loginTimer.schedule(0);
-            } else if (window.hasEnded()) {
+            if (this == active) {
+                active = null;
+                if (requireNonNull(client).isSilent()) {
+                    return;
+                }
+                stopLogin();
+            } else if (this == candidate) {
+                candidate = null;
+            } else {
+                return;
+            }
+            if (window.hasEnded()) {
                 // This relay may have begun the next day before the publishers.
                 continuesWindow = false;
                 publisherIndex++;

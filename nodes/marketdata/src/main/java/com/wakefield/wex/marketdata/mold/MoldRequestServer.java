@@ -93,17 +93,30 @@ final class MoldRequestServer {
             return;
         }
         Replay replay = replaysByReader.get(request.reader());
-        if (replay != null && replay.startsAfter(request)) {
+        if (replay != null && replay.isReplacedBy(request)) {
             replay.close();
             replay = null;
         }
-        if (replay == null && request.sequence() > 0 && replaysByReader.size() < MAX_REPLAY_COUNT) {
+        if (replay == null && request.sequence() > 0 && canStartReplay(request.session())) {
             replay = new Replay(request);
             replaysByReader.put(request.reader(), replay);
         }
         if (replay != null) {
             replay.onRequest(request);
         }
+    }
+
+    /** Readers can repeat an obsolete name without end, so only one replay at a time tries an unknown one. */
+    private boolean canStartReplay(String session) {
+        return replaysByReader.size() < MAX_REPLAY_COUNT
+                && (isKnownSession(session)
+                        || replaysByReader.values().stream().allMatch(replay -> isKnownSession(replay.firstSession)));
+    }
+
+    private boolean isKnownSession(String session) {
+        return liveWindow.getSession().equals(session)
+                || replaysByReader.values().stream()
+                        .anyMatch(replay -> replay.window.getSession().equals(session));
     }
 
     private boolean tryAnswerRequest(MessageWindow window, Request request) {
@@ -121,10 +134,12 @@ final class MoldRequestServer {
         private final MessageWindow window = new MessageWindow(REPLAY_PAGE_COUNT);
         private final @Nullable SoupClient client;
         private final Timer idleTimer = loop.createTimer(this::close);
+        private final String firstSession;
         private Request lastRequest;
         private boolean isAnswered;
 
         Replay(Request firstRequest) {
+            firstSession = firstRequest.session();
             lastRequest = firstRequest;
             client = upstream.tryLogIn(firstRequest.session(), firstRequest.sequence(), this);
             idleTimer.schedule(REPLAY_IDLE_TIMEOUT_NS);
@@ -168,9 +183,10 @@ final class MoldRequestServer {
             onBatchEnd();
         }
 
-        private boolean startsAfter(Request request) {
+        private boolean isReplacedBy(Request request) {
             return window.getSession().equals(request.session())
-                    && !window.covers(request.session(), request.sequence());
+                    ? !window.covers(request.session(), request.sequence())
+                    : !firstSession.equals(request.session()) && isKnownSession(request.session());
         }
 
         private void close() {

@@ -7,15 +7,19 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.cluster.MoldChannelConfig;
 import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.marketdata.MockPartition;
+import com.wakefield.wex.marketdata.RelayNode;
 import com.wakefield.wex.marketdata.SimulatedFeed;
 import com.wakefield.wex.marketdata.SoupReader;
 import com.wakefield.wex.marketdata.TestClusters;
 import com.wakefield.wex.marketdata.itch.SoupClient;
+import com.wakefield.wex.protocol.control.ControlInputs;
+import com.wakefield.wex.protocol.control.ReservedCommandIds;
 import com.wakefield.wex.protocol.history.History;
 import com.wakefield.wex.testsupport.SimulatedNetwork;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -63,6 +67,45 @@ class MoldChannelTest {
         assertThat(packets.stream().flatMap(packet -> packet.messages().stream()))
                 .hasSizeGreaterThan(2_000)
                 .containsExactlyElementsOf(expected.subList((int) packets.get(0).sequence() - 1, expected.size()));
+    }
+
+    @Test
+    void shouldSendWithinASecondAfterItsPublisherFreezes() {
+        feed.getProcess("publisher-0-0").pause();
+        feed.tradeFor(10);
+        feed.runFor(700);
+
+        assertThat(packets).anyMatch(packet -> !packet.messages().isEmpty());
+    }
+
+    @Test
+    void shouldKeepItsConnectionWhileAllPublishersArePaused() {
+        List<String> publishers = List.of("publisher-0-0", "publisher-0-1");
+        publishers.forEach(name -> feed.getProcess(name).pause());
+        feed.tradeFor(600);
+        packets.clear();
+        feed.tradeFor(900);
+        assertThat(packets).isEmpty();
+
+        publishers.forEach(name -> feed.getProcess(name).resume());
+        feed.tradeFor(2_000);
+        feed.runFor(100);
+
+        List<String> expected = readSession();
+        assertThat(packets.stream().flatMap(packet -> packet.messages().stream()))
+                .hasSizeGreaterThan(2_000)
+                .containsExactlyElementsOf(expected.subList((int) packets.get(0).sequence() - 1, expected.size()));
+    }
+
+    @Test
+    void shouldNotFinishTheDayBetweenTwoPublishers() {
+        feed.getProcess("publisher-0-0").crash();
+        feed.partition.appendControlInput(ControlInputs.encodeAudit(ReservedCommandIds.END_OF_DAY, "", ""));
+
+        feed.simulation.runUntil(((RelayNode) feed.getNode(RELAY))::hasFinishedDay, Duration.ofSeconds(5));
+
+        assertThat(packets.get(packets.size() - 1).sequence())
+                .isEqualTo(readSession().size() + 1);
     }
 
     @Test
@@ -120,16 +163,7 @@ class MoldChannelTest {
     void shouldReplayMessagesThatTheWindowLacksInAnyOrder() {
         feed.tradeFor(12_000);
         List<String> expected = readSession();
-        feed.getProcess(RELAY).crash();
-        EventLoop loop = feed.simulation.startProcess(RELAY).getLoop();
-        Endpoint publisher = feed.getConfig("publisher-0-0").getEndpoint(Service.ITCH);
-        new MoldRequestServer(
-                loop,
-                RELAY,
-                feed.getConfig(RELAY).moldChannels().get(0),
-                new MessageWindow(1),
-                (session, sequence, listener) ->
-                        new SoupClient(loop, publisher, TestClusters.ITCH_CREDENTIALS, session, sequence, listener));
+        startRequestServer(new MessageWindow(1));
 
         assertThat(requestMessages(20, 1)).containsExactly(expected.get(19));
         List<String> messages = new ArrayList<>();
@@ -137,6 +171,23 @@ class MoldChannelTest {
             messages.addAll(requestMessages(messages.size() + 1, 0xfffe));
         }
         assertThat(messages).isEqualTo(expected);
+    }
+
+    @Test
+    void shouldReplayWhileOtherReadersRequestObsoleteSessions() {
+        List<String> expected = readSession();
+        MessageWindow window = new MessageWindow(1);
+        window.continueAt(SESSION, expected.size() + 1);
+        startRequestServer(window);
+
+        for (int port = 1; port <= 8; port++) {
+            byte[] request = encodeRequest(1, 1);
+            request[0] = (byte) ('A' + port);
+            network.deliverDatagram(new Endpoint(READER.host(), 100 + port), REQUEST_SERVER, request);
+        }
+        feed.runFor(50);
+
+        assertThat(requestMessages(1, 1)).containsExactly(expected.get(0));
     }
 
     @Test
@@ -170,6 +221,19 @@ class MoldChannelTest {
                     .isEqualTo(expected.subList(
                             startIndex, startIndex + packet.messages().size()));
         });
+    }
+
+    private void startRequestServer(MessageWindow liveWindow) {
+        feed.getProcess(RELAY).crash();
+        EventLoop loop = feed.simulation.startProcess(RELAY).getLoop();
+        Endpoint publisher = feed.getConfig("publisher-0-0").getEndpoint(Service.ITCH);
+        new MoldRequestServer(
+                loop,
+                RELAY,
+                feed.getConfig(RELAY).moldChannels().get(0),
+                liveWindow,
+                (session, sequence, listener) ->
+                        new SoupClient(loop, publisher, TestClusters.ITCH_CREDENTIALS, session, sequence, listener));
     }
 
     private List<String> readSession() {
