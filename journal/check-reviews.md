@@ -636,3 +636,7 @@ None of these has had an independent review yet.
 | `AdminCommandsIT` uses the printed order IDs | It failed once after a `BUSY` |
 | Several planted bugs quote the changed code, and `resend-a-closed-login` names a new test | Another fix also covers its former test |
 | `NextDayDeliveryIT` expects a wait for members that read nothing; the unit tests of the 9 s rule went with it | [Bug 1200](bugs/1200-next-day-abandons-slow-reader.md) |
+| `ConsoleSessionTest` runs in simulated time. `ExampleIT` repeats its load until enough symbols have filled | The same assertions, without a dependence on the host's speed |
+| `CheckAllowanceIT` uses an allowance of 5 s, and a new case of `DeadlineTest` checks the exact sum | It needed a round trip under 5 ms |
+| `RecoverPartitionIT` repeats an order for two minutes instead of ten times. `FuzzTargetsTest` allows 20 minutes instead of 2 | As in [bug 991](bugs/991-tests-give-up-on-busy.md); the timeout only detects an endless loop |
+| `FirstOrderIT` is unchanged | Only real sockets show a gateway that dates orders early. With four runnable threads per CPU, 14 of 14 first orders were accepted |

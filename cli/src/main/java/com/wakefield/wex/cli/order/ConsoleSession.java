@@ -41,7 +41,8 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
     private static final List<ReportType> REFUSALS = List.of(
             ReportType.UNAVAILABLE, ReportType.DUPLICATE, ReportType.NOT_OPEN, ReportType.BUSY, ReportType.REJECTED);
 
-    private final EventLoop loop = new EventLoop(new SystemPlatform());
+    private final EventLoop loop;
+    private final Consumer<EventLoop> loopRunner;
     private final Set<Integer> unconfirmedPartitions = new TreeSet<>();
     private final int partitionCount;
 
@@ -54,7 +55,7 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
     private final Duration timeout;
     private final ReportPrinter printer;
     private final TradingSession session;
-    private long lastProgressNs = loop.getNowNs();
+    private long lastProgressNs;
     private String disconnectDetail = "";
     private int gracePeriodMs;
     private long requestId;
@@ -70,6 +71,28 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
             UnaryOperator<SessionOptions> loginOptions,
             Duration timeout,
             ReportPrinter printer) {
+        this(
+                new EventLoop(new SystemPlatform()),
+                loop -> loop.runOnce(MAX_WAIT_NS),
+                config,
+                account,
+                loginOptions,
+                timeout,
+                printer);
+    }
+
+    /** {@code loopRunner} runs {@code loop} for a moment. This session closes the loop. */
+    ConsoleSession(
+            EventLoop loop,
+            Consumer<EventLoop> loopRunner,
+            ClusterConfig config,
+            Account account,
+            UnaryOperator<SessionOptions> loginOptions,
+            Duration timeout,
+            ReportPrinter printer) {
+        this.loop = loop;
+        this.loopRunner = loopRunner;
+        this.lastProgressNs = loop.getNowNs();
         this.partitionCount = config.getPartitionCount();
         IntStream.range(0, partitionCount).forEach(unconfirmedPartitions::add);
         this.lastEarlierSequences = new long[partitionCount];
@@ -200,7 +223,7 @@ final class ConsoleSession implements SessionListener, AutoCloseable {
 
     private void runLoopUntil(BooleanSupplier condition) {
         while (!condition.getAsBoolean() && terminationCause == null) {
-            loop.runOnce(MAX_WAIT_NS);
+            loopRunner.accept(loop);
             printer.flush();
         }
     }

@@ -26,13 +26,14 @@ import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.StreamOpenedEncoder;
 import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.Acceptor;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.ConnectionOptions;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.system.SystemPlatform;
+import com.wakefield.wex.transport.Timer;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
@@ -40,7 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
-import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,21 +53,16 @@ class ConsoleSessionTest {
     /** Longer than the silence after which the command stops waiting for fills. */
     private static final long REPLAY_DELAY_NS = MILLISECONDS.toNanos(300);
 
-    private final EventLoop gatewayLoop = new EventLoop(new SystemPlatform());
+    @AutoClose
+    private final Simulation simulation = new Simulation(1);
+
+    private final EventLoop gatewayLoop = simulation.startProcess("gateway").getLoop();
     private final Account account =
             Accounts.generate(1, gatewayLoop.getRandom()).get(0);
     private final StringWriter output = new StringWriter();
-    private volatile boolean stopped;
-    private final Thread gatewayThread = new Thread(() -> gatewayLoop.runUntil(() -> stopped, 0));
+    private boolean stopped;
     private long reportSequence;
     private int copyCount;
-
-    @AfterEach
-    void stopGateway() throws InterruptedException {
-        stopped = true;
-        gatewayThread.join();
-        gatewayLoop.close();
-    }
 
     @Test
     void shouldNotTakeAReplayedBusyForTheAnswer() {
@@ -103,10 +99,14 @@ class ConsoleSessionTest {
     void shouldFinishWhileAnotherOrderKeepsFilling() {
         try (ConsoleSession console = connect(() -> 0, (connection, requestId) -> {
             sendReport(connection, ReportType.ACCEPTED, requestId);
+            Timer fillTimer = gatewayLoop.createTimer(() -> sendReport(connection, ReportType.FILLED, 0));
+            fillTimer.scheduleRepeating(MILLISECONDS.toNanos(1));
             gatewayLoop
-                    .createTimer(() -> sendReport(connection, ReportType.FILLED, 0))
-                    .scheduleRepeating(MILLISECONDS.toNanos(1));
-            gatewayLoop.createTimer(() -> stopped = true).schedule(SECONDS.toNanos(20));
+                    .createTimer(() -> {
+                        stopped = true;
+                        fillTimer.dispose();
+                    })
+                    .schedule(SECONDS.toNanos(20));
         })) {
             console.sendAndWait(ConsoleSessionTest::enterOrder);
         }
@@ -145,11 +145,10 @@ class ConsoleSessionTest {
     private ConsoleSession connect(LongSupplier replayEnd, ObjLongConsumer<Connection> requestHandler) {
         Endpoint endpoint = gatewayLoop
                 .listen(
-                        new Endpoint("127.0.0.1", 0),
+                        new Endpoint("gateway", 9_000),
                         ConnectionOptions.INTERNAL,
                         new ScriptedGateway(account, replayEnd, requestHandler))
                 .getEndpoint();
-        gatewayThread.start();
         List<NodeConfig> nodes = List.of(
                 new NodeConfig(
                         "gateway",
@@ -163,6 +162,8 @@ class ConsoleSessionTest {
         ClusterConfig config =
                 new ClusterConfig(2027_01_08, ClusterSettings.DEFAULTS, nodes, List.of(), List.of(account), "");
         return new ConsoleSession(
+                simulation.startProcess("operator").getLoop(),
+                loop -> simulation.runFor(Duration.ofMillis(1)),
                 config,
                 account,
                 options -> options,

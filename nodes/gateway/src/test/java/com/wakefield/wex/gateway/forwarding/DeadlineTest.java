@@ -11,6 +11,7 @@ import com.wakefield.wex.gateway.TimedMember.Answer;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.testsupport.RecordedMetrics;
 import com.wakefield.wex.testsupport.SimulatedLink;
+import com.wakefield.wex.testsupport.SimulatedNetwork;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -125,6 +126,21 @@ class DeadlineTest {
         member.sendOrdersForMs(1_000);
 
         assertThat(member.takeAnswers()).allMatch(Answer::isAccepted);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "0, 3", "25, 3"})
+    void shouldStateTheQueueLimitPlusTheAllowanceAndTheRoundTrip(int allowanceMs, int latencyMs) {
+        member.getSession().setTransitAllowanceMs(allowanceMs);
+        SimulatedNetwork network = exchange.getSimulation().getNetwork();
+        for (NodeConfig gateway : List.of(exchange.getGateway(0), exchange.getGateway(1))) {
+            network.getLink("member", gateway.host()).setFixedDelayNs(MILLISECONDS.toNanos(latencyMs));
+            network.getLink(gateway.host(), "member").setFixedDelayNs(MILLISECONDS.toNanos(latencyMs));
+        }
+        exchange.runForMs(60_000);
+
+        long expectedNs = MILLISECONDS.toNanos(5 + allowanceMs + 2 * latencyMs);
+        assertThat(member.getSession().getMaxOrderDelayNs()).isBetween(expectedNs, expectedNs + 300_000);
     }
 
     @ParameterizedTest

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Runs each fuzz target on its seeds and on a fixed set of mutations of them, without coverage guidance. The timeout
  * only detects an endless loop.
  */
-@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Timeout(value = 1_200, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class FuzzTargetsTest {
     private static final int MUTATIONS_PER_SEED = 300;
     private static final byte[] BOUNDARY_VALUES = {0, 1, Byte.MAX_VALUE, Byte.MIN_VALUE, -1};

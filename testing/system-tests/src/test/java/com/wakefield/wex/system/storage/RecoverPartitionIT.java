@@ -272,8 +272,9 @@ class RecoverPartitionIT extends SystemTestBase {
     /** Enters a bid until it does not get BUSY, and returns its order ID. */
     private long buy(TradingSession member, String price) {
         int reportCount = reports.size();
+        // The pauses add up to two minutes, as for other orders: a stalled disk causes rightful BUSY replies.
         for (int busyCount = 0; reports.size() == reportCount; busyCount++) {
-            assertThat(busyCount).as("consecutive BUSY replies").isLessThan(10);
+            assertThat(busyCount).as("consecutive BUSY replies").isLessThan(110);
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20L * busyCount));
             runLoopUntil(member::isLoggedIn);
             member.enter(++lastOrderId, Symbols.encode("ACME"), Side.BUY, 100, Prices.parse(price), TimeInForce.DAY);

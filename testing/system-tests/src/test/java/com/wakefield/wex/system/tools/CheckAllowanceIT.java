@@ -13,7 +13,7 @@ class CheckAllowanceIT extends SystemTestBase {
 
     @Test
     void shouldRecordTheDeadlinesThatTheLibraryStates() throws IOException {
-        createCluster("--sessions 4 --set reserved_orders=1000 --set transit_allowance_ms=0 ");
+        createCluster("--sessions 4 --set reserved_orders=1000 --set transit_allowance_ms=5000");
         runWex("load --dir D --output O --profile steady --rate 100 --seconds 1 --no-warm-up");
 
         LongSummaryStatistics allowancesNs = new LongSummaryStatistics();
@@ -26,9 +26,9 @@ class CheckAllowanceIT extends SystemTestBase {
         readHistories("O", listener);
 
         assertThat(allowancesNs.getCount()).isPositive();
-        // The 5 ms, plus the round trip on loopback.
+        // Both the default and a doubled allowance are outside. DeadlineTest checks the exact sum.
         assertThat(allowancesNs.getMin())
                 .as("the shortest delay in ns")
-                .isBetween(MILLISECONDS.toNanos(5), MILLISECONDS.toNanos(10));
+                .isBetween(MILLISECONDS.toNanos(5_005), MILLISECONDS.toNanos(10_000));
     }
 }

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -32,6 +33,7 @@ class ExampleIT extends SystemTestBase {
             Pattern.compile("(?m)^filled session=(\\d+) .* symbol=(\\S+) side=(\\S+) quantity=(\\d+) ");
 
     private final List<Process> examples = new ArrayList<>();
+    private int loadCount;
 
     @AfterEach
     void stopExamples() {
@@ -79,18 +81,38 @@ class ExampleIT extends SystemTestBase {
         ClusterConfig config = loadClusterConfig();
         Account account = findAccounts(config, AccessProtocol.NATIVE).get(1);
         Process quoter = startQuoter(config, account);
-        WexProcess load = startLoad("O", "--dir D --profile steady --rate 3000 --seconds 40 --sessions 1");
         Path checkpoint =
                 workingDirectory.resolve("state/" + account.credentials().username() + ".checkpoint");
-        load.waitWhileRunning(
-                () -> Files.exists(checkpoint) && readQuoterState().contains("="));
+        runLoadsUntil(() -> Files.exists(checkpoint) && readQuoterState().contains("="));
 
+        WexProcess load = startNextLoad();
         killNodes(List.of(waitForPrimary()));
         waitForPrimary();
         quoter.destroyForcibly().onExit().join();
         startQuoter(config, account);
         load.expectSuccess();
+        runLoadsUntil(() -> readPositions(config, account).size() > QUOTED_SYMBOL_COUNT / 4);
 
+        Map<String, Long> positions = readPositions(config, account);
+        WexProcess.waitForValue(
+                "the positions " + positions,
+                this::readQuoterState,
+                state -> state.matches("[1-9]\\d\\d orders, positions " + Pattern.quote(positions.toString())));
+    }
+
+    private WexProcess startNextLoad() {
+        return startLoad("O" + ++loadCount, "--dir D --profile steady --rate 3000 --seconds 15 --sessions 1");
+    }
+
+    private void runLoadsUntil(Callable<Boolean> condition) {
+        WexProcess.waitUntil("enough fills of the quotes", () -> {
+            startNextLoad().expectSuccess();
+            return condition.call();
+        });
+    }
+
+    /** Returns the non-zero positions by the drop copy of {@code account}. */
+    private Map<String, Long> readPositions(ClusterConfig config, Account account) {
         String dropCopy = findAccounts(config, AccessProtocol.DROP_COPY)
                 .get(1)
                 .credentials()
@@ -104,11 +126,7 @@ class ExampleIT extends SystemTestBase {
                         Long.parseLong(fill.group(4)) * (fill.group(3).equals("buy") ? 1 : -1),
                         Long::sum));
         positions.values().removeIf(shares -> shares == 0);
-        assertThat(positions).hasSizeGreaterThan(QUOTED_SYMBOL_COUNT / 4);
-        WexProcess.waitForValue(
-                "the positions " + positions,
-                this::readQuoterState,
-                state -> state.matches("[1-9]\\d\\d orders, positions " + Pattern.quote(positions.toString())));
+        return positions;
     }
 
     private Process startQuoter(ClusterConfig config, Account account) throws IOException {
