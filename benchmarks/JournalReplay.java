@@ -12,6 +12,7 @@ import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import org.agrona.ExpandableDirectByteBuffer;
 
+import com.wakefield.wex.replication.log.OutputEpochs;
 /** Applies a journal of up to 2 GiB from memory on one thread, and prints each round's CPU time per order. */
 public final class JournalReplay {
     private static final int ROUND_COUNT = 5;
@@ -48,7 +49,7 @@ public final class JournalReplay {
 
     private void measureRound() {
         ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-        OutputAppender.PositionCounter output = new OutputAppender.PositionCounter(0);
+        OutputAppender.PositionCounter output = new OutputAppender.PositionCounter(0, OutputEpochs.INITIAL);
         LogRecord entry = new LogRecord();
         try (PartitionState state = new PartitionState(null)) {
             state.getEngine().reserveCapacity(ClusterSettings.DEFAULTS.reservedOrders());

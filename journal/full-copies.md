@@ -27,6 +27,16 @@ An unmounted archive does not start a fetch by itself. The archive exists becaus
 
 Epoch numbers repeat in a copy of the cluster. Such a history differs at an epoch's first entry, whose checksum the index has, and after that in the chain. So verification and cursors carry the last checksum too.
 
+## Telling another history's output
+
+Output derives only from saved entries, so a lost write or an old copy is harmless until the history forks. After that, [void reports pass as intact](bugs/1180-output-of-another-history-is-served.md). Only the last option was built.
+
+| Option | Result |
+|---|---|
+| A chain of checksums | A replay follows a session's links and skips the records in between, so it cannot check one |
+| Each record names the journal position of its entry | No new index, but deferred reports are logged in batches that span entries, so the hot path would have to track each report's entry |
+| **An index of the output position at which each epoch starts** | The journal's check serves unchanged. The snapshot grows by 16 bytes per epoch, and an epoch's first entry waits for the deferred reports before it |
+
 ## Repairs for readers
 
 A reader's request went before all other steps, and repeated every 5 ms if no peer had the record. Now one other step follows each round of the peers. Alternating one to one would have sent each kind of request to the same peer every time.

@@ -15,4 +15,4 @@ After the snapshot, such an entry is loaded as the journal's end. `saved-end` th
 
 **Test.** `StaleEntryTest`.
 
-**Cost.** A binary search among the day's epochs for each entry that is read from disk. Output records still have no chain; those of an old copy are a prefix of the present ones, unless the history has forked since.
+**Cost.** A binary search among the day's epochs for each entry that is read from disk. Output records are [bug 1180](1180-output-of-another-history-is-served.md).

@@ -267,6 +267,9 @@ test=replication.consensus.EarlyReadinessTest#shouldServeButNotBeReadyWithoutThe
 test=replication.repair.StaleEntryTest \
   define_mutation accept-entries-of-any-epoch RecordBuffer \
   '!epochs.excludesRecord(record)' 'true'
+test=replication.repair.StaleEntryTest#shouldRepairAndNeverReadTheOutputOfAnotherHistory \
+  define_mutation accept-output-of-any-history OutputEpochs \
+  'entry.getEpoch() != lastEpoch' 'false'
 test=replication.recovery.RecoveryFromSnapshotTest#shouldNotCountTheSnapshotOfAReplicaThatLacksAnOlderSegment \
   define_mutation recover-from-a-snapshot-without-history StoredLogs \
   'return position == endPosition;' 'return true;'

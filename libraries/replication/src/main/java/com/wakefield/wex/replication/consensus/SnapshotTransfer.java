@@ -138,7 +138,7 @@ final class SnapshotTransfer<S extends StateMachine> {
         worker.execute(() -> writeChunk(bytes, fileOffset), () -> requestChunk(current));
         if (bytes.length < CHUNK_LENGTH) {
             current.ended = true;
-            worker.submit(this::loadDownloadedFile, snapshot -> finish(current, snapshot));
+            worker.execute(this::syncDownloadedFile, () -> loadDownloadedFile(current));
         }
     }
 
@@ -165,11 +165,16 @@ final class SnapshotTransfer<S extends StateMachine> {
         }
     }
 
-    private Optional<Snapshot<S>> loadDownloadedFile() {
+    private void syncDownloadedFile() {
         try (DiskFile file = disk.open(DOWNLOAD_FILE_NAME)) {
             file.sync();
         }
-        return storage.getSnapshotStore().load(DOWNLOAD_FILE_NAME);
+    }
+
+    private void loadDownloadedFile(Download current) {
+        if (current == download) {
+            storage.getSnapshotter().getWorker().submit(() -> storage.getSnapshotStore().load(DOWNLOAD_FILE_NAME), snapshot -> finish(current, snapshot));
+        }
     }
 
     private void finish(Download finished, Optional<Snapshot<S>> snapshot) {

@@ -25,32 +25,37 @@ import org.slf4j.LoggerFactory;
 public final class DerivedOutput implements OutputAppender, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DerivedOutput.class);
 
-    private final Disk disk;
     private final LogSizes sizes;
+    private final SegmentDirectory directory;
+    private final SegmentFiles storedFiles;
     private final RecordBuffer records = new RecordBuffer(RecordBuffer.BATCH_LENGTH);
+    private OutputEpochs epochs;
+
+    /** The files are known to have the records from the snapshot's position to this one. */
     private long storedEndPosition;
+
     private long position;
     private @Nullable Tail tail;
 
     private record Tail(Path path, SegmentDirectory directory, SegmentFiles files) {}
 
-    public DerivedOutput(Disk disk, LogSizes sizes) {
-        this.disk = disk;
+    /** {@code startPosition} and {@code startEpochs} are those of the snapshot. */
+    public DerivedOutput(Disk disk, LogSizes sizes, long startPosition, OutputEpochs startEpochs) {
         this.sizes = sizes;
-    }
-
-    /** Call this first, with the output position of the snapshot. */
-    public void startAt(long startPosition) {
+        directory = new SegmentDirectory(disk, LogKind.OUTPUT, sizes);
+        directory.setEpochs(startEpochs.toEpochs(Long.MAX_VALUE));
+        storedFiles = new SegmentFiles(directory);
+        epochs = startEpochs;
         position = startPosition;
         storedEndPosition = startPosition;
-        try (SegmentFiles files = new SegmentFiles(disk, LogKind.OUTPUT, sizes)) {
-            int length;
-            do {
-                length = records.load(files, storedEndPosition, Long.MAX_VALUE);
-                storedEndPosition += length;
-            } while (length > 0);
-        } catch (UncheckedIOException e) {
-            LOG.debug("deriving the output from position {}: {}", storedEndPosition, e.getMessage());
+    }
+
+    @Override
+    public void onEntry(LogRecord entry) {
+        if (epochs.isNewEpoch(entry)) {
+            epochs = epochs.addEpoch(entry, position);
+            directory.setEpochs(epochs.toEpochs(Long.MAX_VALUE));
+            storedEndPosition = Math.min(storedEndPosition, position);
         }
     }
 
@@ -58,17 +63,20 @@ public final class DerivedOutput implements OutputAppender, AutoCloseable {
     public long append(DirectBuffer payload, int offset, int length) {
         long recordPosition = position;
         position += LogRecord.HEADER_LENGTH + length;
+        if (tail == null && position > storedEndPosition) {
+            loadStoredRecords();
+        }
         if (position > storedEndPosition) {
             tail = tail == null ? createTail() : tail;
             records.getBuffer().putBytes(LogRecord.HEADER_LENGTH, payload, offset, length);
-            records.store(tail.files(), 0, OutputLog.sealRecord(records, 0, length, recordPosition));
+            records.store(tail.files(), 0, OutputLog.sealRecord(records, 0, length, recordPosition, epochs));
         }
         return recordPosition;
     }
 
     /** Returns a handle for reading all records. */
     public SegmentFiles openFiles() {
-        SegmentFiles files = new SegmentFiles(disk, LogKind.OUTPUT, sizes);
+        SegmentFiles files = new SegmentFiles(directory);
         if (tail != null) {
             files.setTail(storedEndPosition, new SegmentFiles(tail.directory()));
         }
@@ -77,6 +85,7 @@ public final class DerivedOutput implements OutputAppender, AutoCloseable {
 
     @Override
     public void close() {
+        storedFiles.close();
         if (tail != null) {
             tail.files().close();
             tail.directory().getCurrentSegment().close();
@@ -85,11 +94,19 @@ public final class DerivedOutput implements OutputAppender, AutoCloseable {
         }
     }
 
+    private void loadStoredRecords() {
+        try {
+            storedEndPosition += records.load(storedFiles, storedEndPosition, Long.MAX_VALUE);
+        } catch (UncheckedIOException e) {
+            LOG.debug("deriving the output from position {}: {}", storedEndPosition, e.getMessage());
+        }
+    }
+
     private Tail createTail() {
         try {
             Path path = Files.createTempDirectory("wex-output-");
-            SegmentDirectory directory = new SegmentDirectory(new FileSystemDisk(path), LogKind.OUTPUT, sizes);
-            return new Tail(path, directory, new SegmentFiles(directory));
+            SegmentDirectory tailDirectory = new SegmentDirectory(new FileSystemDisk(path), LogKind.OUTPUT, sizes);
+            return new Tail(path, tailDirectory, new SegmentFiles(tailDirectory));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot create a directory for the end of the output log: " + e, e);
         }

@@ -79,16 +79,18 @@ public final class LogVerifier {
     }
 
     /**
-     * Verifies checksums. The output log's files are not preallocated, so only one partly written record may follow its
+     * Verifies checksums and {@code epochs}. The output log's files are not preallocated, so only one partly written record may follow its
      * end.
      */
-    public static Result verifyOutputLog(Disk disk, LogSizes sizes) {
+    public static Result verifyOutputLog(Disk disk, LogSizes sizes, JournalEpochs epochs) {
         long expectedPosition = findCompressedEnd(disk, LogKind.OUTPUT, sizes);
-        long writtenPosition = findWrittenEnd(new SegmentDirectory(disk, LogKind.OUTPUT, sizes));
+        SegmentDirectory directory = new SegmentDirectory(disk, LogKind.OUTPUT, sizes);
+        directory.setEpochs(epochs);
+        long writtenPosition = findWrittenEnd(directory);
         RecordBuffer batch = new RecordBuffer(RecordBuffer.BATCH_LENGTH);
         long recordCount = 0;
         long position = 0;
-        try (SegmentFiles files = new SegmentFiles(disk, LogKind.OUTPUT, sizes)) {
+        try (SegmentFiles files = new SegmentFiles(directory)) {
             int length;
             do {
                 length = batch.load(files, position, position + RecordBuffer.BATCH_LENGTH);

@@ -40,6 +40,7 @@ public final class OutputLog extends CachedLog implements OutputAppender {
     private final long maxBacklog;
     private final long fullBacklog;
     private final long maxDeferredBacklog;
+    private OutputEpochs epochs = OutputEpochs.INITIAL;
     private volatile long writtenPosition;
     private long submittedPosition;
     private long awaitedPosition;
@@ -82,13 +83,24 @@ public final class OutputLog extends CachedLog implements OutputAppender {
         int cacheOffset = getCacheOffset(position);
         RecordBuffer chunk = cache.claimChunk(position, getWrittenPosition());
         chunk.getBuffer().putBytes(cacheOffset + LogRecord.HEADER_LENGTH, payload, offset, length);
-        advanceEndPosition(sealRecord(chunk, cacheOffset, length, position));
+        advanceEndPosition(sealRecord(chunk, cacheOffset, length, position, epochs));
         return position;
     }
 
+    @Override
+    public void onEntry(LogRecord entry) {
+        if (epochs.isNewEpoch(entry)) {
+            setEpochs(epochs.addEpoch(entry, getEndPosition()));
+        }
+    }
+
+    public OutputEpochs getEpochs() {
+        return epochs;
+    }
+
     /** Writes the header for the payload that already follows {@code offset}, and returns the record's length. */
-    static int sealRecord(RecordBuffer records, int offset, int payloadLength, long position) {
-        return records.seal(offset, FORMAT_VERSION, payloadLength, position, 0, 0, 0)
+    static int sealRecord(RecordBuffer records, int offset, int payloadLength, long position, OutputEpochs epochs) {
+        return records.seal(offset, FORMAT_VERSION, payloadLength, position, epochs.getLastId(), 0, 0)
                 .getLength();
     }
 
@@ -184,7 +196,8 @@ public final class OutputLog extends CachedLog implements OutputAppender {
     }
 
     /** Continues from a snapshot. Records before {@code position} may be missing until they are repaired. */
-    public void skipTo(long position) {
+    public void skipTo(long position, OutputEpochs laterEpochs) {
+        setEpochs(laterEpochs);
         resetEndPosition(position);
         cache.reset(position);
         submittedPosition = position;
@@ -197,6 +210,11 @@ public final class OutputLog extends CachedLog implements OutputAppender {
     public void close() {
         writeFiles.close();
         super.close();
+    }
+
+    private void setEpochs(OutputEpochs newEpochs) {
+        epochs = newEpochs;
+        getDirectory().setEpochs(newEpochs.toEpochs(Long.MAX_VALUE));
     }
 
     private void onWritten() {

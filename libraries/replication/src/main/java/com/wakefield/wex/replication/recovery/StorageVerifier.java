@@ -1,5 +1,6 @@
 package com.wakefield.wex.replication.recovery;
 
+import com.wakefield.wex.replication.segment.JournalEpochs;
 import com.wakefield.wex.replication.consensus.ReplicaState;
 import com.wakefield.wex.replication.log.JournalSyncer;
 import com.wakefield.wex.replication.log.LogVerifier;
@@ -36,14 +37,16 @@ public final class StorageVerifier {
                     .forEach(name -> findings.add(describeFile("the header of " + name, true)));
         }
         long journalPosition = 0;
-        long outputPosition = 0;
+        JournalEpochs outputEpochs = JournalEpochs.UNKNOWN;
         for (String name : SnapshotStore.listNewestFirst(disk)) {
             Optional<SnapshotStore.Header> header = SnapshotStore.readHeader(disk, name);
             if (header.isPresent()) {
                 header.get().identity().ifPresent(owner -> identitiesByName.put(name, owner));
                 journalPosition =
                         Math.max(journalPosition, header.get().journalIndex().getEndPosition());
-                outputPosition = Math.max(outputPosition, header.get().outputPosition());
+                if (header.get().outputPosition() > outputEpochs.endPosition()) {
+ outputEpochs = header.get().copyOutputEpochs();
+ }
             }
             if (disk.exists(name)) {
                 findings.add(describeFile(name, header.isEmpty()));
@@ -63,7 +66,7 @@ public final class StorageVerifier {
                 "journal",
                 LogVerifier.verifyJournal(disk, sizes, SnapshotStore.readEpochs(disk), Long.MAX_VALUE, entry -> {}),
                 journalPosition));
-        findings.add(describeLog("output log", LogVerifier.verifyOutputLog(disk, sizes), outputPosition));
+        findings.add(describeLog("output log", LogVerifier.verifyOutputLog(disk, sizes, outputEpochs), outputEpochs.endPosition()));
         return findings;
     }
 

@@ -36,7 +36,7 @@ public final class StoredLogs {
                                 sizes,
                                 header.journalIndex().copyEpochs(),
                                 header.journalIndex().getEndPosition())
-                        && hasRecords(disk, LogKind.OUTPUT, sizes, JournalEpochs.UNKNOWN, header.outputPosition()))
+                        && hasRecords(disk, LogKind.OUTPUT, sizes, header.copyOutputEpochs(), header.outputPosition()))
                 .findFirst();
     }
 
@@ -58,7 +58,7 @@ public final class StoredLogs {
                     target,
                     LogKind.OUTPUT,
                     sizes,
-                    JournalEpochs.UNKNOWN,
+                    snapshot.get().copyOutputEpochs(),
                     snapshot.get().outputPosition());
             String name = SnapshotStore.getFileName(index.getEndPosition());
             if (!source.tryLink(name, target)) {

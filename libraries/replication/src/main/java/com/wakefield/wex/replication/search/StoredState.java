@@ -1,5 +1,6 @@
 package com.wakefield.wex.replication.search;
 
+import com.wakefield.wex.replication.log.OutputEpochs;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.replication.StateMachine;
@@ -35,10 +36,11 @@ public final class StoredState {
         if (state.requiresJournalReplay()) {
             throw new IllegalStateException("the snapshot in " + disk + " is of an earlier release");
         }
-        DerivedOutput output = new DerivedOutput(disk, sizes);
+        DerivedOutput output = new DerivedOutput(disk, sizes, start.map(SnapshotStore.Header::outputPosition).orElse(0L),
+ start.map(SnapshotStore.Header::outputEpochs).orElse(OutputEpochs.INITIAL));
         try (JournalReader reader = openJournal(disk, sizes, start)) {
-            output.startAt(start.map(SnapshotStore.Header::outputPosition).orElse(0L));
             for (LogRecord entry = reader.readEntry(); entry != null; entry = reader.readEntry()) {
+                output.onEntry(entry);
                 state.apply(entry, output);
             }
             return output;

@@ -117,6 +117,10 @@ public final class Applier<S extends StateMachine> {
     }
 
     private void applyEntry(LogRecord next) {
+        if (next.getEpoch() != epoch) {
+            stateMachine.appendDeferredOutput();
+        }
+        output.onEntry(next);
         stateMachine.apply(next, output);
         epoch = next.getEpoch();
         position = next.getEndPosition();

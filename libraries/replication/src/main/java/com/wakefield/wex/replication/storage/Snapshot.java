@@ -1,5 +1,6 @@
 package com.wakefield.wex.replication.storage;
 
+import com.wakefield.wex.replication.log.OutputEpochs;
 import com.wakefield.wex.replication.StateMachine;
 import com.wakefield.wex.replication.log.JournalIndex;
 
@@ -8,4 +9,4 @@ import com.wakefield.wex.replication.log.JournalIndex;
  *
  * @param outputPosition the end of the output log at that point
  */
-public record Snapshot<S extends StateMachine>(JournalIndex journalIndex, long outputPosition, S stateMachine) {}
+public record Snapshot<S extends StateMachine>(JournalIndex journalIndex, long outputPosition, OutputEpochs outputEpochs, S stateMachine) {}

@@ -1,5 +1,6 @@
 package com.wakefield.wex.replication.storage;
 
+import com.wakefield.wex.replication.log.OutputEpochs;
 import static java.util.Objects.requireNonNull;
 
 import com.wakefield.wex.replication.StateMachine;
@@ -25,12 +26,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The snapshot files of a replica, named after their journal positions. A file has the format version, the identity,
- * the journal index, the output position, the state machine's bytes, and a CRC-32C of all that. Every method blocks on
+ * the journal index, the output position and epochs, the state machine's bytes, and a CRC-32C of all that. Every method blocks on
  * the disk.
  */
 public final class SnapshotStore<S extends StateMachine> {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotStore.class);
-    private static final int FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 4;
+    private static final int HISTORIES_VERSION = 3;
+    private static final int OUTPUT_EPOCHS_VERSION = 4;
     private static final int VERSION_WITHOUT_IDENTITY = 1;
     private static final String FILE_PREFIX = "snapshot-";
     private static final Pattern FILE_NAME = Pattern.compile(FILE_PREFIX + "[0-9a-f]{16}\\.bin");
@@ -44,7 +47,12 @@ public final class SnapshotStore<S extends StateMachine> {
     private final Supplier<S> stateMachineFactory;
 
     /** What precedes the state machine's bytes. */
-    public record Header(Optional<DataIdentity> identity, JournalIndex journalIndex, long outputPosition) {}
+    public record Header(Optional<DataIdentity> identity, JournalIndex journalIndex, long outputPosition, OutputEpochs outputEpochs) {
+        /** Returns the epochs of the output log up to the snapshot. */
+        public JournalEpochs copyOutputEpochs() {
+            return outputEpochs.toEpochs(outputPosition);
+        }
+    }
 
     /** Parses the state machine's bytes. */
     @FunctionalInterface
@@ -76,7 +84,7 @@ public final class SnapshotStore<S extends StateMachine> {
                 return snapshot.get();
             }
         }
-        return new Snapshot<>(new JournalIndex(), 0, stateMachineFactory.get());
+        return new Snapshot<>(new JournalIndex(), 0, OutputEpochs.INITIAL, stateMachineFactory.get());
     }
 
     /** Returns the snapshot in the file {@code name}, unless it is damaged. */
@@ -87,7 +95,7 @@ public final class SnapshotStore<S extends StateMachine> {
                 header.identity().get().requireEqualTo(identity, name + " in " + disk);
             }
             Snapshot<S> restored =
-                    new Snapshot<>(header.journalIndex(), header.outputPosition(), stateMachineFactory.get());
+                    new Snapshot<>(header.journalIndex(), header.outputPosition(), header.outputEpochs(), stateMachineFactory.get());
             restored.stateMachine().readSnapshot(input);
             return restored;
         });
@@ -103,6 +111,7 @@ public final class SnapshotStore<S extends StateMachine> {
             output.write(requireNonNull(identity).encode());
             snapshot.journalIndex().writeTo(output);
             output.writeLong(snapshot.outputPosition());
+            snapshot.outputEpochs().writeTo(output);
             snapshot.stateMachine().writeSnapshot(output);
         });
         deleteDamaged(position -> true);
@@ -167,14 +176,15 @@ public final class SnapshotStore<S extends StateMachine> {
         int version = input.readInt();
         FormatVersions.check(name, version, VERSION_WITHOUT_IDENTITY, FORMAT_VERSION);
         if (version == VERSION_WITHOUT_IDENTITY) {
-            return new Header(Optional.empty(), JournalIndex.readFrom(input, false, false), input.readLong());
+            return new Header(Optional.empty(), JournalIndex.readFrom(input, false, false), input.readLong(), OutputEpochs.INITIAL);
         }
         byte[] identity = new byte[DataIdentity.ENCODED_LENGTH];
         input.readFully(identity);
         return new Header(
                 Optional.of(DataIdentity.decode(identity, 0)),
-                JournalIndex.readFrom(input, true, version == FORMAT_VERSION),
-                input.readLong());
+                JournalIndex.readFrom(input, true, version >= HISTORIES_VERSION),
+                input.readLong(),
+ version >= OUTPUT_EPOCHS_VERSION ? OutputEpochs.readFrom(input) : OutputEpochs.INITIAL);
     }
 
     public static List<String> listNewestFirst(Disk disk) {

@@ -55,6 +55,11 @@ public final class Snapshotter<S extends StateMachine> {
         this.intervalBytes = options.snapshotIntervalBytes() + options.snapshotIntervalBytes() / 4 * options.index();
     }
 
+    /** Returns the thread for all work on a second state machine, so that memory never has to hold a third. */
+    public Worker getWorker() {
+        return worker;
+    }
+
     long getNewestPosition() {
         return newestPosition;
     }
@@ -87,7 +92,7 @@ public final class Snapshotter<S extends StateMachine> {
      * {@link Storage#isIdle}, and that nothing is appended meanwhile.
      */
     public void saveLiveState(S stateMachine, Runnable onEnd) {
-        Snapshot<S> snapshot = new Snapshot<>(journal.getIndex(), outputLog.getEndPosition(), stateMachine);
+        Snapshot<S> snapshot = new Snapshot<>(journal.getIndex(), outputLog.getEndPosition(), outputLog.getEpochs(), stateMachine);
         outputLog.syncInBackground(
                 () -> journal.getFailures().execute(Job.SNAPSHOT, worker, () -> store.save(snapshot), onEnd, onEnd));
     }
@@ -149,7 +154,7 @@ public final class Snapshotter<S extends StateMachine> {
     private long takeSnapshot(Target dueTarget) {
         Snapshot<S> previous = store.loadNewest();
         long startPosition = previous.journalIndex().getEndPosition();
-        OutputAppender.PositionCounter output = new OutputAppender.PositionCounter(previous.outputPosition());
+        OutputAppender.PositionCounter output = new OutputAppender.PositionCounter(previous.outputPosition(), previous.outputEpochs());
         try (S stateMachine = previous.stateMachine();
                 SegmentFiles journalFiles = journal.openFiles()) {
             if (startPosition >= dueTarget.position()) {
@@ -161,6 +166,7 @@ public final class Snapshotter<S extends StateMachine> {
                 if (entry == null || stopped) {
                     return entry == null ? reader.getPosition() : entry.getPosition();
                 }
+                output.onEntry(entry);
                 stateMachine.apply(entry, output);
             }
             if (stateMachine.getStateHash() != dueTarget.stateHash()
@@ -170,7 +176,7 @@ public final class Snapshotter<S extends StateMachine> {
             }
             // A repair may have rewritten entries since they were synced.
             journalFiles.sync(startPosition, dueTarget.position());
-            store.save(new Snapshot<>(previous.journalIndex(), output.getPosition(), stateMachine));
+            store.save(new Snapshot<>(previous.journalIndex(), output.getPosition(), output.getEpochs(), stateMachine));
             LOG.info("saved a snapshot at position {}", dueTarget.position());
             return dueTarget.position();
         }

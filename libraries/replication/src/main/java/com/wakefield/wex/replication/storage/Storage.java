@@ -268,7 +268,7 @@ public final class Storage<S extends StateMachine> implements AutoCloseable {
     private Applier<S> restore(Snapshot<S> snapshot, JournalEnd snapshotEnd) {
         restoredPosition = snapshotEnd.position();
         restoredOutputPosition = snapshot.outputPosition();
-        outputLog.skipTo(restoredOutputPosition);
+        outputLog.skipTo(restoredOutputPosition, snapshot.outputEpochs());
         snapshotter.onSnapshotStored(restoredPosition);
         return new Applier<>(loop, journal, outputLog, snapshot.stateMachine(), snapshotEnd);
     }

@@ -1,5 +1,6 @@
 package com.wakefield.wex.replication.consensus;
 
+import com.wakefield.wex.replication.segment.JournalEpochs;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -193,7 +194,7 @@ class StandbyTest {
         assertThat(LogVerifier.verifyJournal(disk, TestReplicaSet.LOG_SIZES, Long.MAX_VALUE, entry -> {})
                         .isDamaged())
                 .isFalse();
-        assertThat(LogVerifier.verifyOutputLog(disk, TestReplicaSet.LOG_SIZES).isDamaged())
+        assertThat(LogVerifier.verifyOutputLog(disk, TestReplicaSet.LOG_SIZES, JournalEpochs.UNKNOWN).isDamaged())
                 .isFalse();
         assertThat(host.getDisk("data-root").listEntries()).isEmpty();
     }

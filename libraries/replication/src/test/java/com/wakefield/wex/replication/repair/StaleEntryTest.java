@@ -1,5 +1,10 @@
 package com.wakefield.wex.replication.repair;
 
+import com.wakefield.wex.replication.TestStateMachine;
+import com.wakefield.wex.replication.search.StoredState;
+import com.wakefield.wex.replication.log.DerivedOutput;
+import com.wakefield.wex.replication.segment.SegmentFiles;
+import com.wakefield.wex.protocol.codec.LogKind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.protocol.LogRecord;
@@ -100,12 +105,7 @@ class StaleEntryTest {
 
     @Test
     void shouldRepairEntriesOfAnotherHistoryWithTheSameEpoch() {
-        List<SimulatedDisk.Image> images = replicaSet.createImages();
-        SimulatedDisk.Image foreignImage = replicaSet.runOnCopy(images, this::restartAndSaveInputs);
-        restartAndSaveInputs();
-        saveSnapshot();
-        stale.crash();
-        disk.overlayImage(foreignImage);
+        overlayAnotherHistory();
 
         stale.start();
 
@@ -114,9 +114,55 @@ class StaleEntryTest {
         assertThat(stale.findDamagedSubjects()).doesNotContain("journal");
     }
 
-    private void restartAndSaveInputs() {
+    @Test
+    void shouldRepairAndNeverReadTheOutputOfAnotherHistory() {
+        overlayAnotherHistory();
+        List<Long> savedInputIds = replicaSet.getReplicas().get(getPeerIndex()).readInputIds(LogKind.OUTPUT);
+        assertThat(stale.readInputIds(LogKind.OUTPUT)).anyMatch(inputId -> !savedInputIds.contains(inputId));
+        assertThat(stale.findDamagedSubjects()).contains("output log");
+
+        stale.start();
+
+        replicaSet.waitUntil(() -> stale.getReplica() != null);
+        try (SegmentFiles files = stale.getReplica().getOutputLog().openFiles()) {
+            assertThat(TestReplica.readInputIds(files)).isSubsetOf(savedInputIds);
+        }
+        replicaSet.waitUntil(stale.getReplica()::hasVerifiedHistory);
+        replicaSet.assertConvergence();
+    }
+
+    @Test
+    void shouldDeriveAgainTheOutputOfAnotherHistoryAfterTheSnapshot() {
+        SimulatedDisk.Image foreignImage = replicaSet.runOnCopy(replicaSet.createImages(), () -> restartAndSaveInputs(3));
+        restartAndSaveInputs(3);
+        stale.crash();
+        assertThat(stale.listFiles("snapshot-.*")).isEmpty();
+        List<Long> savedInputIds = stale.readInputIds(LogKind.JOURNAL);
+        disk.revertPage("output-0000000000000000.log", 2 * DiskFile.PAGE_LENGTH, foreignImage);
+        assertThat(stale.readInputIds(LogKind.OUTPUT)).isNotEqualTo(savedInputIds);
+
+        try (DerivedOutput output = StoredState.loadState(disk, TestReplicaSet.LOG_SIZES, new TestStateMachine());
+                SegmentFiles files = output.openFiles()) {
+            assertThat(TestReplica.readInputIds(files)).isEqualTo(savedInputIds);
+        }
+    }
+
+    private void overlayAnotherHistory() {
+        List<SimulatedDisk.Image> images = replicaSet.createImages();
+        SimulatedDisk.Image foreignImage = replicaSet.runOnCopy(images, () -> restartAndSaveInputs(60));
+        restartAndSaveInputs(60);
+        saveSnapshot();
+        stale.crash();
+        disk.overlayImage(foreignImage);
+    }
+
+    private int getPeerIndex() {
+        return stale == replicaSet.getReplicas().get(0) ? 1 : 0;
+    }
+
+    private void restartAndSaveInputs(int inputCount) {
         replicaSet.restartAll();
-        replicaSet.saveInputs(60);
+        replicaSet.saveInputs(inputCount);
         replicaSet.finishBackgroundWork();
     }
 
@@ -135,7 +181,7 @@ class StaleEntryTest {
         assertThat(readChecksums(stale))
                 .isEqualTo(readChecksums(replicaSet
                         .getReplicas()
-                        .get(stale == replicaSet.getReplicas().get(0) ? 1 : 0)));
+                        .get(getPeerIndex())));
     }
 
     private List<Integer> readChecksums(TestReplica source) {

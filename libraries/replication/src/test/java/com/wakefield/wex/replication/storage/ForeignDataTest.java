@@ -1,5 +1,6 @@
 package com.wakefield.wex.replication.storage;
 
+import com.wakefield.wex.replication.log.OutputEpochs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.cluster.ClusterDay;
@@ -72,7 +73,7 @@ class ForeignDataTest {
         DataIdentity foreign = new DataIdentity(TestReplicaSet.FIRST_DAY, "other-set");
         lastReplica.crash();
         new SnapshotStore<>(lastReplica.getDisk(), foreign, TestStateMachine::new)
-                .save(new Snapshot<>(new JournalIndex(), 0, new TestStateMachine()));
+                .save(new Snapshot<>(new JournalIndex(), 0, OutputEpochs.INITIAL, new TestStateMachine()));
 
         lastReplica.start();
 
