@@ -8,8 +8,10 @@ Status: fixed.
 
 **Cause.** Gateways keep refusals only in memory. A past day lists no gateways, so none caused a warning.
 
-**Fix.** The command names that source as not searched, and exits with 1 if it finds no event. A gateway of the current day that does not answer also gives 1.
+**Fix.** The command names that source as not searched, and exits with 3, whether or not it finds events. So it does if a gateway has restarted or overwritten refusals since the order's acceptance, or without one since the session's first login, which each partition now records. A gateway that does not answer gives 1.
 
-**Test.** `InquiryIT.shouldListFindAndExportOrdersAndKeepAPinnedSymbol`.
+A gateway that has accepted a login while no partition was up, and has restarted before the next, still counts as complete.
 
-**Cost.** A past day's search of a native session that finds nothing always exits with 1.
+**Test.** `OrderHistoryTest`, `InquiryIT.shouldListFindAndExportOrdersAndKeepAPinnedSymbol`.
+
+**Cost.** A past day's search of a native session that has logged in always exits with 3. A partition's state has 8 more bytes per session.

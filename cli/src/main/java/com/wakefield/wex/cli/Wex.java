@@ -114,6 +114,6 @@ public final class Wex {
         // The message of a FileSystemException can be just a path, with the cause only in the class name.
         boolean needsClassName = exception.getMessage() == null || exception instanceof FileSystemException;
         commandLine.getErr().println("wex: " + (needsClassName ? exception : exception.getMessage()));
-        return 1;
+        return exception instanceof CommandLine.IExitCodeGenerator generator ? generator.getExitCode() : 1;
     }
 }

@@ -3,6 +3,7 @@ package com.wakefield.wex.partition;
 import static java.util.Objects.requireNonNull;
 
 import com.wakefield.wex.matching.MatchingEngine;
+import com.wakefield.wex.partition.history.FirstLoginTimes;
 import com.wakefield.wex.partition.history.StreamHistories;
 import com.wakefield.wex.partition.pipeline.MatcherPipeline;
 import com.wakefield.wex.partition.reports.ClockSteps;
@@ -43,6 +44,7 @@ public final class PartitionState implements StateMachine {
     private static final int SEALED_REPORT_SNAPSHOT_VERSION = 4;
     private static final int HISTORIES_SNAPSHOT_VERSION = 5;
     private static final int CODEC_FLAG_SNAPSHOT_VERSION = 6;
+    private static final int LOGIN_TIMES_SNAPSHOT_VERSION = 6;
     private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
 
     /** Receives results as entries are applied. */
@@ -70,6 +72,7 @@ public final class PartitionState implements StateMachine {
     private final Long2LongHashMap sequencesByLinkId = new Long2LongHashMap(Long.MIN_VALUE);
     private final AuditTrail auditTrail = new AuditTrail();
     private final ClientLogins clientLogins = new ClientLogins();
+    private final FirstLoginTimes firstLoginTimes = new FirstLoginTimes();
     private final ClockSteps clockSteps = new ClockSteps();
     private final StreamHistories streamHistories = new StreamHistories();
     private final TradeLog tradeLog = new TradeLog();
@@ -122,6 +125,10 @@ public final class PartitionState implements StateMachine {
 
     ClientLogins getClientLogins() {
         return clientLogins;
+    }
+
+    public FirstLoginTimes getFirstLoginTimes() {
+        return firstLoginTimes;
     }
 
     StreamHistories getStreamHistories() {
@@ -225,6 +232,7 @@ public final class PartitionState implements StateMachine {
         clockSteps.writeTo(snapshot);
         streamHistories.writeTo(snapshot);
         tradeLog.writeTo(snapshot);
+        firstLoginTimes.writeTo(snapshot);
         getEngine().writeSnapshot(snapshot);
     }
 
@@ -266,6 +274,7 @@ public final class PartitionState implements StateMachine {
             streamHistories.readFrom(snapshot);
             tradeLog.readFrom(snapshot);
         }
+        firstLoginTimes.readFrom(snapshot, version >= LOGIN_TIMES_SNAPSHOT_VERSION);
     }
 
     @Override
@@ -279,7 +288,8 @@ public final class PartitionState implements StateMachine {
             input.decode(progressDecoder);
             sequencesByLinkId.put(progressDecoder.linkId(), progressDecoder.linkSequence());
         } else if (input.getType() == LoginInputDecoder.TEMPLATE_ID) {
-            onLogin(input.decode(loginDecoder));
+            firstLoginTimes.recordLogin(input.decode(loginDecoder).session(), timestampNs);
+            onLogin(loginDecoder);
         } else if (input.getType() == LoginRenewalInputDecoder.TEMPLATE_ID) {
             streamHistories.renewLogin(
                     input.decode(new LoginRenewalInputDecoder()).session());

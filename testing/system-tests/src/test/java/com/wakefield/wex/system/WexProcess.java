@@ -66,6 +66,12 @@ public final class WexProcess {
         return this;
     }
 
+    /** Returns the output of an inquiry that warns of missing refusals, or ClOrdIDs, and of nothing else. */
+    public String expectPartialAnswer() {
+        assertThat(waitForExit()).as(this::toString).isEqualTo(3);
+        return readOutput();
+    }
+
     public WexProcess expectFailure(String... expectedErrors) {
         assertThat(waitForExit()).as(this::toString).isNotZero();
         assertThat(readErrors()).contains(expectedErrors);

@@ -89,17 +89,16 @@ public final class FindOrderCommand extends InquiryCommand {
                         false,
                         0))));
         printEvents(events);
-        boolean isIncomplete = history.isIncomplete(events);
-        if (events.isEmpty() && !isIncomplete) {
-            printProgress(member + " has no such event on trading day " + config.tradingDay());
-        }
-        history.listWarnings(
-                        fromTime != null || events.isEmpty()
-                                ? fromNs
-                                : events.get(0).timeNs())
-                .forEach(warning -> printProgress("warning: " + warning));
-        if (isIncomplete) {
+        List<String> warnings = history.listWarnings();
+        warnings.forEach(warning -> printProgress("warning: " + warning));
+        if (history.isIncomplete()) {
             throw new IllegalStateException("the answer is incomplete; the warnings name what was not searched");
+        }
+        if (!warnings.isEmpty()) {
+            throw new PartialAnswerException("the answer has every event that took effect, but may lack refusals");
+        }
+        if (events.isEmpty()) {
+            printProgress(member + " has no such event on trading day " + config.tradingDay());
         }
     }
 

@@ -70,7 +70,7 @@ final class OpenOrderScan {
         return rows;
     }
 
-    /** The orders of a shard that is down are what an operator most needs to see, so that is no failure. */
+    /** The orders of a shard that is down are what an operator most needs to see, so the scan continues. */
     private void addClOrdIds(int shard, List<Row> rows) {
         try (PrimaryConnection primary = new PrimaryConnection(
                 config.getFixGateways(shard), client.getOperator(), LiveRecords.OPTIONAL_SOURCE_TIMEOUT)) {

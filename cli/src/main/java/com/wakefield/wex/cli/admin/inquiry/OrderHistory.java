@@ -7,12 +7,14 @@ import com.wakefield.wex.admin.inquiry.OrderQuery;
 import com.wakefield.wex.cli.output.Timestamps;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.protocol.codec.ReportType;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -23,14 +25,16 @@ import java.util.stream.IntStream;
 /** Collects a session's events from the partitions, its FIX shard and the gateways. */
 final class OrderHistory {
     private static final int MAX_EVENT_COUNT = 250_000;
+    private static final int MAX_ORDER_COUNT = 100;
 
     private final DayRecords records;
     private final TradingSessions sessions;
-    private final Map<String, Long> knownSinceByGateway = new ConcurrentSkipListMap<>();
+    private final Map<RefusalLogKey, Long> knownSinceNsByLog = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> firstLoginNsBySession = new ConcurrentHashMap<>();
     private final AtomicLong searchedUntilNs = new AtomicLong(Long.MAX_VALUE);
     private final Set<String> sourceFailures = new ConcurrentSkipListSet<>();
 
-    /** Sources that a past day lacks on this host, and without which only refusals are missing. */
+    /** Sources without which only refusals are missing. */
     private final Set<String> missingRefusalSources = new ConcurrentSkipListSet<>();
 
     /** What a partition's report and the FIX message about it have in common. */
@@ -39,6 +43,8 @@ final class OrderHistory {
             this(event.firstOrderId(), event.report(), event.matchId());
         }
     }
+
+    private record RefusalLogKey(String gatewayName, int session) {}
 
     OrderHistory(DayRecords records, TradingSessions sessions) {
         this.records = records;
@@ -56,31 +62,22 @@ final class OrderHistory {
             return List.of();
         }
         List<OrderEvent> events = searchSources(shard, query);
-        // The ID may be that of a replace or a cancel.
-        long firstOrderId = events.stream()
-                .mapToLong(OrderEvent::firstOrderId)
-                .filter(id -> id != 0)
-                .findFirst()
-                .orElse(query.orderId());
-        if (!query.hasId() || firstOrderId == query.orderId()) {
-            return events;
+        if (query.hasId()) {
+            events = completeOrders(shard, query, events);
         }
-        List<OrderEvent> orderEvents = searchSources(shard, query.withOrderId(firstOrderId));
-        Set<OrderEvent> foundEvents = Set.copyOf(orderEvents);
-        return EventMerger.mergeSources(List.of(
-                orderEvents,
-                events.stream().filter(event -> !foundEvents.contains(event)).toList()));
+        if (shard.isEmpty()) {
+            recordMissingRefusals(query, events);
+        }
+        return events;
     }
 
-    /** Returns whether a source was not searched to its end, or a missing refusal could be the whole answer. */
-    boolean isIncomplete(List<OrderEvent> events) {
-        return !sourceFailures.isEmpty()
-                || searchedUntilNs.get() != Long.MAX_VALUE
-                || (events.isEmpty() && !missingRefusalSources.isEmpty());
+    /** Returns whether a source has failed, or was not searched to its end. Other warnings concern only refusals. */
+    boolean isIncomplete() {
+        return !sourceFailures.isEmpty() || searchedUntilNs.get() != Long.MAX_VALUE;
     }
 
-    /** Returns what may be missing from an answer that should cover the time from {@code startNs}. */
-    List<String> listWarnings(long startNs) {
+    /** Returns what may be missing from the answer. */
+    List<String> listWarnings() {
         List<String> warnings = new ArrayList<>();
         if (searchedUntilNs.get() != Long.MAX_VALUE) {
             warnings.add("the order's events are complete, but refusals and breaks after "
@@ -88,12 +85,56 @@ final class OrderHistory {
         }
         warnings.addAll(sourceFailures);
         warnings.addAll(missingRefusalSources);
-        knownSinceByGateway.forEach((gateway, sinceNs) -> {
-            if (sinceNs > startNs) {
-                warnings.add(gateway + " has the member's refusals only since " + Timestamps.format(sinceNs));
-            }
-        });
         return warnings;
+    }
+
+    /** The ID may be that of a replace or a cancel, and a duplicate of it can name another order. */
+    private List<OrderEvent> completeOrders(Optional<Integer> shard, OrderQuery query, List<OrderEvent> events) {
+        List<Long> firstOrderIds = events.stream()
+                .map(OrderEvent::firstOrderId)
+                .filter(id -> id != 0 && id != query.orderId())
+                .distinct()
+                .toList();
+        if (firstOrderIds.size() > MAX_ORDER_COUNT) {
+            throw new IllegalArgumentException("session " + query.session() + " has used that ID for more than "
+                    + MAX_ORDER_COUNT + " orders; narrow --from and --to");
+        }
+        List<List<OrderEvent>> sources = new ArrayList<>();
+        firstOrderIds.forEach(id -> sources.add(searchSources(shard, query.withOrderId(id))));
+        sources.add(events);
+        Set<OrderEvent> foundEvents = new HashSet<>();
+        for (int index = 0; index < sources.size(); index++) {
+            sources.set(
+                    index,
+                    sources.get(index).stream()
+                            .filter(event -> !foundEvents.contains(event))
+                            .toList());
+            foundEvents.addAll(sources.get(index));
+        }
+        return EventMerger.mergeSources(sources);
+    }
+
+    /** No request precedes the session's first login, and none about an order its acceptance. */
+    private void recordMissingRefusals(OrderQuery query, List<OrderEvent> events) {
+        boolean startsWithAcceptance = query.hasId()
+                && !events.isEmpty()
+                && events.get(0).report().equals(OrderEvent.formatName(ReportType.ACCEPTED));
+        long startNs = startsWithAcceptance
+                ? events.get(0).timeNs()
+                : Math.max(query.fromNs(), firstLoginNsBySession.getOrDefault(query.session(), 0L));
+        if (startNs == OrderEvents.NO_LOGIN || startNs > query.toNs()) {
+            return;
+        }
+        if (records.listGateways().isEmpty()) {
+            missingRefusalSources.add("gateways keep no refusals of an earlier day, such as rate_limit and busy");
+        }
+        for (NodeConfig gateway : records.listGateways()) {
+            long sinceNs = knownSinceNsByLog.getOrDefault(new RefusalLogKey(gateway.name(), query.session()), 0L);
+            if (sinceNs > startNs) {
+                missingRefusalSources.add(
+                        gateway.name() + " has the member's refusals only since " + Timestamps.format(sinceNs));
+            }
+        }
     }
 
     private List<OrderEvent> searchSources(Optional<Integer> shard, OrderQuery query) {
@@ -104,9 +145,6 @@ final class OrderHistory {
                         + " lacks reports of session " + query.session() + "; try the host of another of its nodes");
             }
             return sessions.isRemoved(query.session()) ? addUndeliveredEvents(events, query) : events;
-        }
-        if (records.listGateways().isEmpty()) {
-            missingRefusalSources.add("gateways keep no refusals of an earlier day, such as rate_limit and busy");
         }
         List<Supplier<List<OrderEvent>>> searches = new ArrayList<>();
         searches.add(() -> searchPartitions(query));
@@ -141,6 +179,7 @@ final class OrderHistory {
                         .toList(),
                 partition -> readPages(query, page -> {
                     OrderEvents result = records.searchPartition(partition, page);
+                    firstLoginNsBySession.merge(query.session(), result.firstLoginNs(), Math::min);
                     if (result.searchedUntilNs() != 0) {
                         searchedUntilNs.accumulateAndGet(result.searchedUntilNs(), Math::min);
                     }
@@ -152,7 +191,8 @@ final class OrderHistory {
         try {
             return readPages(query, page -> {
                 OrderEvents result = records.searchGateway(gateway, page);
-                knownSinceByGateway.merge(gateway.name(), result.knownSinceNs(), Math::max);
+                knownSinceNsByLog.merge(
+                        new RefusalLogKey(gateway.name(), query.session()), result.knownSinceNs(), Math::max);
                 return result;
             });
         } catch (OperationException e) {

@@ -60,7 +60,10 @@ public final class OrdersCommand extends AdminSubcommand {
         } else {
             printer.printTable(orders);
         }
-        scan.getShardFailures().forEach(failure -> printProgress("warning: ClOrdIDs are missing, because " + failure));
+        if (!scan.getShardFailures().isEmpty()) {
+            throw new PartialAnswerException("the list has every order, but lacks ClOrdIDs, because "
+                    + String.join("; ", scan.getShardFailures()));
+        }
     }
 
     private static void writeCells(OpenOrderScan.Row row, TradingSessions sessions, RowPrinter.Cells cells) {

@@ -37,40 +37,43 @@ final class PartitionOrderReader implements ConnectionHandler {
     private final int tradingDay;
     private final UnsafeBuffer sessionBitmap;
     private final long symbol;
+    private final ProgressDeadline deadline;
     private final Int2ObjectHashMap<List<OpenOrderScan.Row>> rowsBySession = new Int2ObjectHashMap<>();
     private boolean hasStarted;
     private boolean isComplete;
     private String failure = "no reply";
 
-    private PartitionOrderReader(int tradingDay, List<Integer> sessions, long symbol) {
+    private PartitionOrderReader(int tradingDay, List<Integer> sessions, long symbol, ProgressDeadline deadline) {
         BitSet bits = new BitSet();
         sessions.forEach(bits::set);
         this.tradingDay = tradingDay;
         this.sessionBitmap = new UnsafeBuffer(bits.toByteArray());
         this.symbol = symbol;
+        this.deadline = deadline;
     }
 
     /**
      * Returns the orders by session, or throws an {@link OperationException}. After a failover it starts again, since
      * the next primary has its orders at other indexes.
      *
+     * @param timeout for each page
      * @param sessions empty for all
      */
     static Map<Integer, List<OpenOrderScan.Row>> readOrders(
             ClusterConfig config, int partition, List<Integer> sessions, long symbol, Duration timeout) {
         Map<NodeConfig, String> failures = new LinkedHashMap<>();
-        long deadlineNs = System.nanoTime() + timeout.toNanos();
+        ProgressDeadline deadline = new ProgressDeadline(timeout, System::nanoTime);
         try (EventLoop loop = new EventLoop(new SystemPlatform())) {
-            for (; System.nanoTime() < deadlineNs; LockSupport.parkNanos(RETRY_DELAY_NS)) {
+            for (; !deadline.hasPassed(); LockSupport.parkNanos(RETRY_DELAY_NS)) {
                 for (NodeConfig replica : config.getReplicas(partition)) {
-                    PartitionOrderReader reader = new PartitionOrderReader(config.tradingDay(), sessions, symbol);
+                    PartitionOrderReader reader =
+                            new PartitionOrderReader(config.tradingDay(), sessions, symbol, deadline);
                     Connection connection = loop.connect(
                             replica.getEndpoint(Service.LINK),
                             ConnectionOptions.INTERNAL,
                             new Credentials("wex-admin", config.clusterSecret()),
                             reader);
-                    loop.runUntil(
-                            () -> reader.isComplete || connection.isClosed() || System.nanoTime() > deadlineNs, 0);
+                    loop.runUntil(() -> reader.isComplete || connection.isClosed() || deadline.hasPassed(), 0);
                     if (reader.isComplete) {
                         return reader.rowsBySession;
                     }
@@ -87,6 +90,7 @@ final class PartitionOrderReader implements ConnectionHandler {
         if (frame.getType() == OpenOrdersPageDecoder.TEMPLATE_ID) {
             int nextIndex = frame.decode(new OpenOrdersPageDecoder()).cursorIndex();
             isComplete = nextIndex < 0;
+            deadline.recordProgress(nextIndex);
             if (!isComplete) {
                 requestPage(connection, nextIndex);
                 connection.flush();

@@ -173,7 +173,11 @@ final class SnapshotTransfer<S extends StateMachine> {
 
     private void loadDownloadedFile(Download current) {
         if (current == download) {
-            storage.getSnapshotter().getWorker().submit(() -> storage.getSnapshotStore().load(DOWNLOAD_FILE_NAME), snapshot -> finish(current, snapshot));
+            storage.getSnapshotter()
+                    .getWorker()
+                    .submit(
+                            () -> storage.getSnapshotStore().load(DOWNLOAD_FILE_NAME),
+                            snapshot -> finish(current, snapshot));
         }
     }
 

@@ -79,8 +79,8 @@ public final class LogVerifier {
     }
 
     /**
-     * Verifies checksums and {@code epochs}. The output log's files are not preallocated, so only one partly written record may follow its
-     * end.
+     * Verifies checksums and {@code epochs}. The output log's files are not preallocated, so only one partly written
+     * record may follow its end.
      */
     public static Result verifyOutputLog(Disk disk, LogSizes sizes, JournalEpochs epochs) {
         long expectedPosition = findCompressedEnd(disk, LogKind.OUTPUT, sizes);

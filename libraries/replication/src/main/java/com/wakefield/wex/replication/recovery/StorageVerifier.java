@@ -1,12 +1,12 @@
 package com.wakefield.wex.replication.recovery;
 
-import com.wakefield.wex.replication.segment.JournalEpochs;
 import com.wakefield.wex.replication.consensus.ReplicaState;
 import com.wakefield.wex.replication.log.JournalSyncer;
 import com.wakefield.wex.replication.log.LogVerifier;
 import com.wakefield.wex.replication.metadata.DataIdentity;
 import com.wakefield.wex.replication.metadata.IdentityFile;
 import com.wakefield.wex.replication.metadata.ValueFile;
+import com.wakefield.wex.replication.segment.JournalEpochs;
 import com.wakefield.wex.replication.segment.LogSizes;
 import com.wakefield.wex.replication.segment.SegmentIdentities;
 import com.wakefield.wex.replication.storage.SavedEndRecord;
@@ -45,8 +45,8 @@ public final class StorageVerifier {
                 journalPosition =
                         Math.max(journalPosition, header.get().journalIndex().getEndPosition());
                 if (header.get().outputPosition() > outputEpochs.endPosition()) {
- outputEpochs = header.get().copyOutputEpochs();
- }
+                    outputEpochs = header.get().copyOutputEpochs();
+                }
             }
             if (disk.exists(name)) {
                 findings.add(describeFile(name, header.isEmpty()));
@@ -66,7 +66,8 @@ public final class StorageVerifier {
                 "journal",
                 LogVerifier.verifyJournal(disk, sizes, SnapshotStore.readEpochs(disk), Long.MAX_VALUE, entry -> {}),
                 journalPosition));
-        findings.add(describeLog("output log", LogVerifier.verifyOutputLog(disk, sizes, outputEpochs), outputEpochs.endPosition()));
+        findings.add(describeLog(
+                "output log", LogVerifier.verifyOutputLog(disk, sizes, outputEpochs), outputEpochs.endPosition()));
         return findings;
     }
 

@@ -1,12 +1,12 @@
 package com.wakefield.wex.replication.search;
 
-import com.wakefield.wex.replication.log.OutputEpochs;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.replication.StateMachine;
 import com.wakefield.wex.replication.log.DerivedOutput;
 import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.replication.log.JournalReader;
+import com.wakefield.wex.replication.log.OutputEpochs;
 import com.wakefield.wex.replication.segment.LogSizes;
 import com.wakefield.wex.replication.segment.SegmentFiles;
 import com.wakefield.wex.replication.storage.SnapshotStore;
@@ -36,8 +36,11 @@ public final class StoredState {
         if (state.requiresJournalReplay()) {
             throw new IllegalStateException("the snapshot in " + disk + " is of an earlier release");
         }
-        DerivedOutput output = new DerivedOutput(disk, sizes, start.map(SnapshotStore.Header::outputPosition).orElse(0L),
- start.map(SnapshotStore.Header::outputEpochs).orElse(OutputEpochs.INITIAL));
+        DerivedOutput output = new DerivedOutput(
+                disk,
+                sizes,
+                start.map(SnapshotStore.Header::outputPosition).orElse(0L),
+                start.map(SnapshotStore.Header::outputEpochs).orElse(OutputEpochs.INITIAL));
         try (JournalReader reader = openJournal(disk, sizes, start)) {
             for (LogRecord entry = reader.readEntry(); entry != null; entry = reader.readEntry()) {
                 output.onEntry(entry);

@@ -5,8 +5,8 @@ import java.util.List;
 
 /**
  * Where each epoch of a journal starts. Only one process writes an epoch, so this tells the journal's entries from
- * those that a truncation has removed. A lost write or an old copy of a file brings them back with valid checksums.
- * An output log has them too, with the IDs and positions of its {@code OutputEpochs}.
+ * those that a truncation has removed. A lost write or an old copy of a file brings them back with valid checksums. An
+ * output log has them too, with the IDs and positions of its {@code OutputEpochs}.
  *
  * @param starts in ascending order
  * @param endPosition from which nothing is known

@@ -1,10 +1,10 @@
 package com.wakefield.wex.replication.storage;
 
-import com.wakefield.wex.replication.log.OutputEpochs;
 import static java.util.Objects.requireNonNull;
 
 import com.wakefield.wex.replication.StateMachine;
 import com.wakefield.wex.replication.log.JournalIndex;
+import com.wakefield.wex.replication.log.OutputEpochs;
 import com.wakefield.wex.replication.metadata.DataIdentity;
 import com.wakefield.wex.replication.metadata.FormatVersions;
 import com.wakefield.wex.replication.segment.JournalEpochs;
@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The snapshot files of a replica, named after their journal positions. A file has the format version, the identity,
- * the journal index, the output position and epochs, the state machine's bytes, and a CRC-32C of all that. Every method blocks on
- * the disk.
+ * the journal index, the output position and epochs, the state machine's bytes, and a CRC-32C of all that. Every method
+ * blocks on the disk.
  */
 public final class SnapshotStore<S extends StateMachine> {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotStore.class);
@@ -47,7 +47,11 @@ public final class SnapshotStore<S extends StateMachine> {
     private final Supplier<S> stateMachineFactory;
 
     /** What precedes the state machine's bytes. */
-    public record Header(Optional<DataIdentity> identity, JournalIndex journalIndex, long outputPosition, OutputEpochs outputEpochs) {
+    public record Header(
+            Optional<DataIdentity> identity,
+            JournalIndex journalIndex,
+            long outputPosition,
+            OutputEpochs outputEpochs) {
         /** Returns the epochs of the output log up to the snapshot. */
         public JournalEpochs copyOutputEpochs() {
             return outputEpochs.toEpochs(outputPosition);
@@ -94,8 +98,8 @@ public final class SnapshotStore<S extends StateMachine> {
             if (identity != null && header.identity().isPresent()) {
                 header.identity().get().requireEqualTo(identity, name + " in " + disk);
             }
-            Snapshot<S> restored =
-                    new Snapshot<>(header.journalIndex(), header.outputPosition(), header.outputEpochs(), stateMachineFactory.get());
+            Snapshot<S> restored = new Snapshot<>(
+                    header.journalIndex(), header.outputPosition(), header.outputEpochs(), stateMachineFactory.get());
             restored.stateMachine().readSnapshot(input);
             return restored;
         });
@@ -176,7 +180,11 @@ public final class SnapshotStore<S extends StateMachine> {
         int version = input.readInt();
         FormatVersions.check(name, version, VERSION_WITHOUT_IDENTITY, FORMAT_VERSION);
         if (version == VERSION_WITHOUT_IDENTITY) {
-            return new Header(Optional.empty(), JournalIndex.readFrom(input, false, false), input.readLong(), OutputEpochs.INITIAL);
+            return new Header(
+                    Optional.empty(),
+                    JournalIndex.readFrom(input, false, false),
+                    input.readLong(),
+                    OutputEpochs.INITIAL);
         }
         byte[] identity = new byte[DataIdentity.ENCODED_LENGTH];
         input.readFully(identity);
@@ -184,7 +192,7 @@ public final class SnapshotStore<S extends StateMachine> {
                 Optional.of(DataIdentity.decode(identity, 0)),
                 JournalIndex.readFrom(input, true, version >= HISTORIES_VERSION),
                 input.readLong(),
- version >= OUTPUT_EPOCHS_VERSION ? OutputEpochs.readFrom(input) : OutputEpochs.INITIAL);
+                version >= OUTPUT_EPOCHS_VERSION ? OutputEpochs.readFrom(input) : OutputEpochs.INITIAL);
     }
 
     public static List<String> listNewestFirst(Disk disk) {

@@ -92,7 +92,8 @@ public final class Snapshotter<S extends StateMachine> {
      * {@link Storage#isIdle}, and that nothing is appended meanwhile.
      */
     public void saveLiveState(S stateMachine, Runnable onEnd) {
-        Snapshot<S> snapshot = new Snapshot<>(journal.getIndex(), outputLog.getEndPosition(), outputLog.getEpochs(), stateMachine);
+        Snapshot<S> snapshot =
+                new Snapshot<>(journal.getIndex(), outputLog.getEndPosition(), outputLog.getEpochs(), stateMachine);
         outputLog.syncInBackground(
                 () -> journal.getFailures().execute(Job.SNAPSHOT, worker, () -> store.save(snapshot), onEnd, onEnd));
     }
@@ -154,7 +155,8 @@ public final class Snapshotter<S extends StateMachine> {
     private long takeSnapshot(Target dueTarget) {
         Snapshot<S> previous = store.loadNewest();
         long startPosition = previous.journalIndex().getEndPosition();
-        OutputAppender.PositionCounter output = new OutputAppender.PositionCounter(previous.outputPosition(), previous.outputEpochs());
+        OutputAppender.PositionCounter output =
+                new OutputAppender.PositionCounter(previous.outputPosition(), previous.outputEpochs());
         try (S stateMachine = previous.stateMachine();
                 SegmentFiles journalFiles = journal.openFiles()) {
             if (startPosition >= dueTarget.position()) {

@@ -1,10 +1,10 @@
 package com.wakefield.wex.replication.consensus;
 
-import com.wakefield.wex.testsupport.SimulatedNetwork;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.replication.TestReplica;
 import com.wakefield.wex.replication.TestReplicaSet;
+import com.wakefield.wex.testsupport.SimulatedNetwork;
 import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,5 @@
 package com.wakefield.wex.replication.consensus;
 
-import com.wakefield.wex.replication.segment.JournalEpochs;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import com.wakefield.wex.replication.backup.FencedJournal;
 import com.wakefield.wex.replication.log.JournalEnd;
 import com.wakefield.wex.replication.log.LogVerifier;
 import com.wakefield.wex.replication.metadata.DataDeletedException;
+import com.wakefield.wex.replication.segment.JournalEpochs;
 import com.wakefield.wex.replication.storage.DataDirectory;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedHost;
@@ -194,7 +194,8 @@ class StandbyTest {
         assertThat(LogVerifier.verifyJournal(disk, TestReplicaSet.LOG_SIZES, Long.MAX_VALUE, entry -> {})
                         .isDamaged())
                 .isFalse();
-        assertThat(LogVerifier.verifyOutputLog(disk, TestReplicaSet.LOG_SIZES, JournalEpochs.UNKNOWN).isDamaged())
+        assertThat(LogVerifier.verifyOutputLog(disk, TestReplicaSet.LOG_SIZES, JournalEpochs.UNKNOWN)
+                        .isDamaged())
                 .isFalse();
         assertThat(host.getDisk("data-root").listEntries()).isEmpty();
     }

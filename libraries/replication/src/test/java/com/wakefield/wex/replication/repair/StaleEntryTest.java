@@ -1,17 +1,17 @@
 package com.wakefield.wex.replication.repair;
 
-import com.wakefield.wex.replication.TestStateMachine;
-import com.wakefield.wex.replication.search.StoredState;
-import com.wakefield.wex.replication.log.DerivedOutput;
-import com.wakefield.wex.replication.segment.SegmentFiles;
-import com.wakefield.wex.protocol.codec.LogKind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.codec.LogKind;
 import com.wakefield.wex.replication.TestReplica;
 import com.wakefield.wex.replication.TestReplicaSet;
+import com.wakefield.wex.replication.TestStateMachine;
 import com.wakefield.wex.replication.consensus.Replica;
+import com.wakefield.wex.replication.log.DerivedOutput;
 import com.wakefield.wex.replication.log.LogCursor;
+import com.wakefield.wex.replication.search.StoredState;
+import com.wakefield.wex.replication.segment.SegmentFiles;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.transport.disk.DiskFile;
 import java.util.ArrayList;
@@ -133,7 +133,8 @@ class StaleEntryTest {
 
     @Test
     void shouldDeriveAgainTheOutputOfAnotherHistoryAfterTheSnapshot() {
-        SimulatedDisk.Image foreignImage = replicaSet.runOnCopy(replicaSet.createImages(), () -> restartAndSaveInputs(3));
+        SimulatedDisk.Image foreignImage =
+                replicaSet.runOnCopy(replicaSet.createImages(), () -> restartAndSaveInputs(3));
         restartAndSaveInputs(3);
         stale.crash();
         assertThat(stale.listFiles("snapshot-.*")).isEmpty();
@@ -179,9 +180,7 @@ class StaleEntryTest {
     private void assertServesOnlySavedEntries() {
         replicaSet.waitUntil(stale::isServing);
         assertThat(readChecksums(stale))
-                .isEqualTo(readChecksums(replicaSet
-                        .getReplicas()
-                        .get(getPeerIndex())));
+                .isEqualTo(readChecksums(replicaSet.getReplicas().get(getPeerIndex())));
     }
 
     private List<Integer> readChecksums(TestReplica source) {

@@ -1,6 +1,5 @@
 package com.wakefield.wex.replication.storage;
 
-import com.wakefield.wex.replication.log.OutputEpochs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.cluster.ClusterDay;
@@ -12,6 +11,7 @@ import com.wakefield.wex.replication.TestReplicaSet;
 import com.wakefield.wex.replication.TestStateMachine;
 import com.wakefield.wex.replication.consensus.ReplicaState;
 import com.wakefield.wex.replication.log.JournalIndex;
+import com.wakefield.wex.replication.log.OutputEpochs;
 import com.wakefield.wex.replication.metadata.DataIdentity;
 import com.wakefield.wex.replication.metadata.IdentityFile;
 import com.wakefield.wex.replication.metadata.ValueFile;

@@ -33,6 +33,10 @@ public final class FixEvents {
         ReportType type = getReportType(message);
         Action action = findAction(message, type);
         boolean hasLastQuantity = message.symbolSequence() != 0 || type == ReportType.MASS_CANCELED;
+        // Such a message has the order's quantity and price, and the request's are not stored.
+        boolean isCancelReject = message.msgType() == FIX44MsgTypes.OrderCancelReject;
+        int quantity = hasLastQuantity ? message.lastQuantity() : order.quantity();
+        int price = hasLastQuantity ? message.lastPrice() : order.price();
         return new OrderEvent(
                 message.transactNs(),
                 session,
@@ -45,8 +49,8 @@ public final class FixEvents {
                 message.origClOrdId(),
                 order.symbol(),
                 formatSide(order.side()),
-                hasLastQuantity ? message.lastQuantity() : order.quantity(),
-                hasLastQuantity ? message.lastPrice() : order.price(),
+                isCancelReject ? 0 : quantity,
+                isCancelReject ? 0 : price,
                 order.leavesQuantity(),
                 order.exchangeOrderId(),
                 isFill(message) ? message.matchId() : 0);

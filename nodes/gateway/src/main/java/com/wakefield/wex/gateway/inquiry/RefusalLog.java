@@ -99,7 +99,7 @@ public final class RefusalLog {
         query.requireValid(tradingDay);
         Ring ring = ringsBySession.get(query.session());
         if (ring == null) {
-            return new OrderEvents(List.of(), 0, true, startNs, 0);
+            return new OrderEvents(List.of(), 0, true, startNs, 0, 0);
         }
         long oldestIndex = Math.max(0, ring.addedCount - ringCapacity);
         long index = Math.max(oldestIndex, query.cursor());
@@ -114,7 +114,7 @@ public final class RefusalLog {
             }
         }
         long knownSinceNs = oldestIndex <= query.cursor() ? startNs : ring.records.getLong(getOffset(oldestIndex));
-        return new OrderEvents(events, index, index >= ring.addedCount, knownSinceNs, 0);
+        return new OrderEvents(events, index, index >= ring.addedCount, knownSinceNs, 0, 0);
     }
 
     private int getOffset(long index) {

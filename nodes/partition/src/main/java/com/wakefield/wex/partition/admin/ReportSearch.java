@@ -34,6 +34,7 @@ public final class ReportSearch {
     private final SessionReports reports;
     private final ReportBlock openBlock;
     private final boolean hasMonotonicTimes;
+    private final long firstLoginNs;
     private final @Nullable OpenOrderDecoder openOrder;
     private final DeltaCodec codec = ReportBlock.createCodec();
     private final List<OrderEvent> events = new ArrayList<>();
@@ -58,6 +59,7 @@ public final class ReportSearch {
         this.reports = state.getReports(query.session()).copyIndex();
         this.openBlock = state.copyOpenBlock(query.session());
         this.hasMonotonicTimes = state.hasMonotonicTimes(query.session());
+        this.firstLoginNs = state.getFirstLoginTimes().getTimeNs(query.session());
         OpenOrderRecords found = new OpenOrderRecords();
         state.getEngine().createOrderReader().findOrder(query.session(), query.orderId(), found);
         this.openOrder = found.getCount() == 0
@@ -67,6 +69,10 @@ public final class ReportSearch {
 
     /** This blocks. It throws an {@link OperationException} at a block that is damaged or missing. */
     public OrderEvents readPage(SegmentFiles files) {
+        return readEvents(files).withFirstLoginNs(firstLoginNs);
+    }
+
+    private OrderEvents readEvents(SegmentFiles files) {
         int firstIndex =
                 query.cursor() == 0 ? findFirstGroup(files) : (int) Math.min(query.cursor(), reports.getGroupCount());
         int readCount = 0;
@@ -77,7 +83,7 @@ public final class ReportSearch {
             if (events.size() >= OrderQuery.PAGE_SIZE || readCount++ == MAX_GROUPS_PER_PAGE) {
                 // Where the index ends early, reading the rest of a large session's day would take many seconds.
                 return (isOrderSettled || isOrderAbsent()) && query.toNs() == Long.MAX_VALUE
-                        ? new OrderEvents(events, index, true, 0, lastTimeNs)
+                        ? new OrderEvents(events, index, true, 0, lastTimeNs, 0)
                         : OrderEvents.createPage(events, index, false);
             }
             readGroup(files, index, Integer.MAX_VALUE, this::collectReport);

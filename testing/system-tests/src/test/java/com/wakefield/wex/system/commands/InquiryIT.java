@@ -59,6 +59,11 @@ class InquiryIT extends SystemTestBase {
         startWex("admin find-order --dir D --member member-1 --from 10:02 --to ten")
                 .expectFailure("'ten' must be like");
 
+        runWex("admin restart --dir D --kind gateway");
+        assertThat(startWex("admin find-order --dir D --member member-1 --order-id " + orderId)
+                        .expectPartialAnswer())
+                .contains("accepted");
+
         int otherPartition = 1 - config.listings().get(0).partition();
         LocalDate date = LocalDate.parse(Integer.toString(config.tradingDay()), DateTimeFormatter.BASIC_ISO_DATE);
         runWex("admin close --dir D");
@@ -70,7 +75,10 @@ class InquiryIT extends SystemTestBase {
                 .extracting(Listing::symbol, Listing::partition)
                 .containsExactly(tuple("ACME", otherPartition));
         assertThat(readEvents("--order-id " + orderId)).isEmpty();
-        assertThat(readEvents("--order-id " + orderId + " --day " + date))
+        String pastEvents = startWex(
+                        "admin find-order --dir D --json --member member-1 --order-id " + orderId + " --day " + date)
+                .expectPartialAnswer();
+        assertThat(parseRows(pastEvents, "events", "request", "report", "reason", "quantity"))
                 .containsExactly("enter accepted null 50", "null canceled market_closed 50");
         expectHistoryAndTrades(config.tradingDay(), clOrdId, " --day " + date);
         startWex("admin find-order --dir D --member member-1 --order-id 1234567 --day " + date)
@@ -113,6 +121,19 @@ class InquiryIT extends SystemTestBase {
                 .contains("," + clOrdId + ",");
     }
 
+    @Test
+    void shouldListOrdersWithoutTheClOrdIdsOfAShardThatIsDown() throws ConfigError {
+        createCluster("--fix-shards 1 --sessions 2 --set reserved_orders=1000");
+        ClusterConfig config = loadClusterConfig();
+        Account account = config.getAccounts(AccessProtocol.FIX).get(0);
+        try (QuickFixMember member = new QuickFixMember(workingDirectory, account, config.getFixEndpoints(account))) {
+            member.sendOrderUntilNotBusy("buy", Side.BUY, 300);
+        }
+        killNodes(findNodes(hasField("kind", "fix-gateway")));
+
+        assertThat(startWex("admin orders --dir D").expectPartialAnswer()).contains("ACME", "300");
+    }
+
     private void expectHistoryAndTrades(int tradingDay, String clOrdId, String dayOption) {
         assertThat(readEvents("--cl-ord-id " + clOrdId + dayOption))
                 .startsWith("enter accepted null 300", "null filled null 100", "null broken null 100");
@@ -132,7 +153,11 @@ class InquiryIT extends SystemTestBase {
     }
 
     private List<String> readRows(String command, String listName, String... fieldNames) {
-        return parseJson(runWex("admin " + command + " --dir D --json"))
+        return parseRows(runWex("admin " + command + " --dir D --json"), listName, fieldNames);
+    }
+
+    private List<String> parseRows(String json, String listName, String... fieldNames) {
+        return parseJson(json)
                 .get(listName)
                 .valueStream()
                 .map(row -> Stream.of(fieldNames)

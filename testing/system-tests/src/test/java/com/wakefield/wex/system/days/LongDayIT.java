@@ -87,7 +87,8 @@ class LongDayIT extends SystemTestBase {
         Path exportFile =
                 workingDirectory.resolve(runWex("admin export-trades" + options).strip());
         String expectedTrades = Files.readString(exportFile);
-        String expectedEvents = runWex("admin find-order --order-id " + orderId + options);
+        String expectedEvents =
+                startWex("admin find-order --order-id " + orderId + options).expectPartialAnswer();
         Path outputLog = workingDirectory.resolve("D/data/" + tradingDay + "/replica-0-0/output-0000000000000000.log");
         try (FileChannel file = FileChannel.open(outputLog, StandardOpenOption.WRITE)) {
             file.truncate(file.size() / 2);
@@ -98,7 +99,8 @@ class LongDayIT extends SystemTestBase {
 
         assertThat(exportFile).content().isEqualTo(expectedTrades);
         Files.delete(outputLog);
-        assertThat(runWex("admin find-order --order-id " + orderId + options)).isEqualTo(expectedEvents);
+        assertThat(startWex("admin find-order --order-id " + orderId + options).expectPartialAnswer())
+                .isEqualTo(expectedEvents);
     }
 
     private static void deleteOutputLogs(Path directory) throws IOException {
