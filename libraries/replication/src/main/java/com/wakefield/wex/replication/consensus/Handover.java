@@ -111,10 +111,16 @@ final class Handover {
             return;
         }
         Peer healthiest = findHealthiestSuccessor();
+        long thresholdNs = healthMeter.getMoveThresholdNs();
         if (healthiest != null
-                && healthiest.getMachineDelayNs() < healthMeter.getMoveThresholdNs()
+                && healthiest.getMachineDelayNs() < thresholdNs
                 && moveBackoff.tryStartAttempt(loop.getNowNs())) {
-            start(index -> index == healthiest.getIndex(), healthMeter.describeMove(healthiest.getMachineDelayNs()));
+            // A machine's delay leaves out its disk, so the first of these to sync an entry succeeds.
+            List<Integer> indexes = peerSet.getPeers().stream()
+                    .filter(peer -> peer.getMachineDelayNs() < thresholdNs)
+                    .map(Peer::getIndex)
+                    .toList();
+            start(indexes::contains, healthMeter.describeMove(healthiest.getMachineDelayNs()));
         }
     }
 

@@ -3,9 +3,11 @@ package com.wakefield.wex.gateway.routing;
 import static com.wakefield.wex.gateway.TestExchange.DROP_COPY_SESSION;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.client.SessionOptions;
+import com.wakefield.wex.client.TradingSession;
 import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.gateway.TestExchange;
@@ -19,6 +21,7 @@ import com.wakefield.wex.testsupport.SimulatedNetwork;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.metrics.EventRecorder.Kind;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -247,6 +250,38 @@ class SlowMachineTest {
 
         assertThat(exchange.getPrimary(0)).isEqualTo(backups.get(1));
         assertThat(moves).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void shouldHandOverToTheOtherBackupIfOnesDiskIsStalled(int stalledIndex) {
+        List<NodeConfig> backups = exchange.getBackups(0);
+        exchange.getProcess(backups.get(stalledIndex)).getHost().getDisk("data").stallSyncs(SECONDS.toNanos(60));
+        slowDown(exchange.getPrimary(0), Slowness.PAUSES);
+
+        member.sendOrdersForMs(1_000);
+
+        assertThat(exchange.getPrimary(0)).isEqualTo(backups.get(1 - stalledIndex));
+    }
+
+    @Test
+    void shouldHoldACancelDuringAMoveOnlyUntilTheDeadlineOfTheOrdersInFlight() {
+        TestMember mover = exchange.logIn(2);
+        TradingSession session = mover.getSession();
+        slowDown(exchange.getGateway(0), Slowness.PAUSES);
+        while (session.isLoggedIn()) {
+            mover.enter(session.getNextOrderId(), TestExchange.ACME, Side.BUY, 1);
+            exchange.getSimulation().runFor(Duration.ofNanos(100_000));
+        }
+        exchange.cutLinks(exchange.getGateway(0), exchange.getReplicas(0));
+        long startNs = exchange.getSimulation().getNowNs();
+        long maxDelayNs = session.getMaxOrderDelayNs();
+
+        session.cancel(1, TestExchange.ACME);
+        exchange.waitUntil(() -> session.getUnansweredCount() == 0);
+
+        assertThat(exchange.getSimulation().getNowNs() - startNs).isLessThan(maxDelayNs + MILLISECONDS.toNanos(5));
+        assertThat(countMembers(exchange.getGateway(1))).isEqualTo(2);
     }
 
     @ParameterizedTest
