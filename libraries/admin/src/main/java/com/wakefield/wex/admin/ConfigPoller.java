@@ -28,6 +28,9 @@ public final class ConfigPoller {
     private static final Logger LOG = LoggerFactory.getLogger(ConfigPoller.class);
     private static final long POLL_INTERVAL_NS = SECONDS.toNanos(2);
     private static final long MIN_RETRY_DELAY_NS = MILLISECONDS.toNanos(20);
+    /** A frozen partition fails a poll only after seconds. A request that has waited this long asks the next too. */
+    private static final long HEDGE_DELAY_NS = MILLISECONDS.toNanos(100);
+
     private static final long WARNING_DELAY_NS = SECONDS.toNanos(10);
 
     /** Receives the results, on the event loop. */
@@ -49,8 +52,10 @@ public final class ConfigPoller {
     private final Credentials credentials;
     private final Listener listener;
     private final Timer timer;
+    private final Timer hedgeTimer;
     private final Map<Endpoint, AdminConnection> connections = new LinkedHashMap<>();
     private final ArrayDeque<Runnable> callbacks = new ArrayDeque<>();
+    private long completedCallbackCount;
     private int partition;
     private long lastQuorumNs;
     private boolean hasWarned;
@@ -67,20 +72,44 @@ public final class ConfigPoller {
         this.partition = firstPartition;
         this.listener = listener;
         this.lastQuorumNs = loop.getNowNs();
-        this.timer = loop.createTimer(() -> new Poll().sendRequests());
+        this.timer = loop.createTimer(this::startPoll);
+        this.hedgeTimer = loop.createTimer(this::startHedgedPoll);
         timer.schedule(0);
     }
 
     /** Polls as soon as possible, and runs {@code callback} after the quorum of a poll that follows this call. */
     void requestPoll(Runnable callback) {
         callbacks.add(callback);
+        if (!hedgeTimer.isScheduled()) {
+            hedgeTimer.schedule(HEDGE_DELAY_NS);
+        }
         if (isIdle) {
             timer.schedule(Math.max(0, lastQuorumNs + MIN_RETRY_DELAY_NS - loop.getNowNs()));
         }
     }
 
+    private void startPoll() {
+        if (!isIdle) {
+            // The previous poll has failed. Its third reply could still have brought a lease until now.
+            connections.values().forEach(AdminConnection::close);
+        }
+        isIdle = false;
+        partition %= listener.getVersion().config().getPartitionCount();
+        new Poll(false).sendRequests(partition);
+    }
+
+    private void startHedgedPoll() {
+        int partitionCount = listener.getVersion().config().getPartitionCount();
+        if (!callbacks.isEmpty() && partitionCount > 1) {
+            new Poll(true).sendRequests((partition + 1) % partitionCount);
+        }
+    }
+
     private final class Poll {
-        private final int callbackCount = callbacks.size();
+        /** A hedged poll leaves the schedule of the regular ones alone. */
+        private final boolean isHedged;
+
+        private final long callbackCount = completedCallbackCount + callbacks.size();
         private final long startNs = loop.getClock().getMonotonicNs();
         private int replyCount;
         private int failureCount;
@@ -88,16 +117,14 @@ public final class ConfigPoller {
         /** Whether the listener has failed to store the files of a reply. */
         private boolean lacksFiles;
 
-        void sendRequests() {
-            if (!isIdle) {
-                // The previous poll has failed. Its third reply could still have brought a lease until now.
-                connections.values().forEach(AdminConnection::close);
-            }
-            isIdle = false;
+        Poll(boolean isHedged) {
+            this.isHedged = isHedged;
+        }
+
+        void sendRequests(int polledPartition) {
             ConfigVersion version = listener.getVersion();
-            partition %= version.config().getPartitionCount();
             connections.values().removeIf(AdminConnection::isClosed);
-            for (NodeConfig replica : version.config().getReplicas(partition)) {
+            for (NodeConfig replica : version.config().getReplicas(polledPartition)) {
                 CompletableFuture<LeasedFiles> reply = connections
                         .computeIfAbsent(
                                 replica.getEndpoint(Service.ADMIN),
@@ -122,16 +149,18 @@ public final class ConfigPoller {
             if (!lacksFiles) {
                 listener.onLease(startNs + (isQuorum ? CredentialLease.DURATION.toNanos() : reply.remainingLeaseNs()));
             }
-            if (isQuorum) {
+            if (isQuorum && !isHedged) {
                 lastQuorumNs = loop.getNowNs();
                 hasWarned = false;
                 totalRetryDelayNs = 0;
                 isIdle = true;
-                timer.schedule(callbacks.size() > callbackCount ? MIN_RETRY_DELAY_NS : POLL_INTERVAL_NS);
+                boolean hasLaterRequest = completedCallbackCount + callbacks.size() > callbackCount;
+                timer.schedule(hasLaterRequest ? MIN_RETRY_DELAY_NS : POLL_INTERVAL_NS);
                 listener.onQuorum();
-                for (int count = 0; count < callbackCount; count++) {
-                    callbacks.remove().run();
-                }
+            }
+            while (isQuorum && completedCallbackCount < callbackCount) {
+                completedCallbackCount++;
+                callbacks.remove().run();
             }
         }
 
@@ -140,7 +169,7 @@ public final class ConfigPoller {
         }
 
         private void onFailure(String cause) {
-            if (++failureCount != ConfigOperations.QUORUM) {
+            if (isHedged || ++failureCount != ConfigOperations.QUORUM) {
                 return;
             }
             long outageNs = loop.getNowNs() - lastQuorumNs;

@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,11 +42,14 @@ class ConfigPollerTest {
 
     @BeforeEach
     void startReplicas(@TempDir Path directory) {
-        List<NodeConfig> nodes = NodePlanner.planNodes(new NodeCounts(1, 1, 0, List.of()), List.of("host"), 7000);
+        List<NodeConfig> nodes = NodePlanner.planNodes(new NodeCounts(2, 1, 0, List.of()), List.of("host"), 7000);
         ClusterFile file = new ClusterFile(2027_01_08, ClusterFile.DEFAULT_DATA_ROOT, ClusterSettings.DEFAULTS, nodes);
         ClusterDirectory.create(directory, file, Listings.generate(2), 1, 1);
         version = new ConfigStore(directory).loadVersion();
-        for (NodeConfig replica : version.config().getReplicas(0)) {
+        for (NodeConfig replica : IntStream.of(0, 1)
+                .mapToObj(version.config()::getReplicas)
+                .flatMap(List::stream)
+                .toList()) {
             SimulatedProcess process = simulation.startProcess("host");
             replicas.add(process);
             AdminServer server = new AdminServer(process.getLoop(), replica.getEndpoint(Service.ADMIN));
@@ -116,6 +120,24 @@ class ConfigPollerTest {
     }
 
     @Test
+    void shouldAnswerRequestsFromAnotherPartitionWhileThePolledOneIsFrozen() {
+        SimulatedProcess process = simulation.startProcess("gateway");
+        ConfigPoller poller = new ConfigPoller(process.getLoop(), CREDENTIALS, 0, new RevisionRecorder());
+        simulation.runFor(Duration.ofSeconds(1));
+        replicas.subList(0, 3).forEach(SimulatedProcess::pause);
+        List<Long> confirmedRevisions = new ArrayList<>();
+
+        for (publishedRevision = 7; publishedRevision <= 8; publishedRevision++) {
+            process.execute(() -> poller.requestPoll(() -> confirmedRevisions.add(receivedRevision)));
+            simulation.runFor(Duration.ofMillis(300));
+        }
+
+        assertThat(confirmedRevisions).containsExactly(7L, 8L);
+        simulation.runFor(Duration.ofSeconds(30));
+        assertThat(confirmedRevisions).hasSize(2);
+    }
+
+    @Test
     void shouldLetTheLeaseEndItsDurationAfterTheStartOfTheLastAnsweredPoll() {
         SimulatedProcess process = simulation.startProcess("gateway");
         simulation
@@ -137,6 +159,7 @@ class ConfigPollerTest {
     void shouldTakeTheLeaseOfTheOnlyReplicaThatAnswers() {
         SimulatedProcess process = simulation.startProcess("gateway");
         replicas.subList(0, 2).forEach(SimulatedProcess::crash);
+        replicas.subList(3, 6).forEach(SimulatedProcess::crash);
 
         new ConfigPoller(process.getLoop(), CREDENTIALS, 0, new RevisionRecorder());
         simulation.runFor(Duration.ofMinutes(1));
