@@ -168,7 +168,7 @@
   <sbe:message name="SessionInUse" id="173" sinceVersion="4"
     description="From the primary: a login that must not displace another has had no effect.">
     <field name="loginToken" id="1" type="int64"/>
-    <field name="isCertain" id="2" type="BooleanType" description="False while some gateway has yet to name its logins."/>
+    <field name="isCertain" id="2" type="BooleanType" description="False while a gateway has yet to name its logins, or the other login is pending."/>
     <field name="currentLoginNumber" id="3" type="OptionalInt32" sinceVersion="5"
       description="Unless 0, the login may displace this one once the gateway repeats it, and so shows that it is open."/>
   </sbe:message>

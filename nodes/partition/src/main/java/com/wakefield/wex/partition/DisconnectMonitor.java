@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -119,10 +120,12 @@ final class DisconnectMonitor {
 
     /** Returns whether a client other than that of {@code login} is, or may still be, connected to its session. */
     boolean hasOtherClient(LoginInputDecoder login) {
-        return getPresences(login.session()).stream()
-                .anyMatch(presence -> presence.loginToken() != login.loginToken()
-                        && presence.expiryNs() > loop.getNowNs()
-                        && (presence.clientId() == 0 || presence.clientId() != login.clientId()));
+        return findOtherClients(login).findAny().isPresent();
+    }
+
+    /** Like {@link #hasOtherClient}, but only for the client of the login with {@code loginToken}. */
+    boolean hasOtherClient(LoginInputDecoder login, long loginToken) {
+        return findOtherClients(login).anyMatch(presence -> presence.loginToken() == loginToken);
     }
 
     /** The sequencer has got a request or a login of {@code session}. */
@@ -159,6 +162,13 @@ final class DisconnectMonitor {
 
     private List<Presence> getPresences(int session) {
         return presencesBySession.getOrDefault(session, List.of());
+    }
+
+    private Stream<Presence> findOtherClients(LoginInputDecoder login) {
+        return getPresences(login.session()).stream()
+                .filter(presence -> presence.loginToken() != login.loginToken()
+                        && presence.expiryNs() > loop.getNowNs()
+                        && (presence.clientId() == 0 || presence.clientId() != login.clientId()));
     }
 
     private void removePresences(int session, Predicate<Presence> filter) {

@@ -100,15 +100,19 @@ final class LoginFilter {
         return true;
     }
 
-    /** Only the primary knows which logins are connected, so no session status can show this refusal. */
+    /**
+     * Only the primary knows which logins are connected, so no session status can show this refusal. It is final only
+     * for the current login's sake: one that is still pending may be refused too.
+     */
     private boolean refuseIfInUse(LoginInputDecoder login, Connection link) {
         if (!LoginFlags.rejectsIfInUse(login.loginFlags())) {
             return false;
         }
-        boolean isInUse = disconnectMonitor.hasOtherClient(login);
-        if (!isInUse && !disconnectMonitor.isAwaitingGateways()) {
+        if (!disconnectMonitor.hasOtherClient(login) && !disconnectMonitor.isAwaitingGateways()) {
             return false;
         }
+        boolean isInUse = disconnectMonitor.hasOtherClient(
+                login, replica.getDrainedStateMachine().getEngine().getLoginToken(login.session()));
         link.append(new SessionInUseEncoder()).loginToken(login.loginToken()).isCertain(Booleans.encode(isInUse));
         return true;
     }

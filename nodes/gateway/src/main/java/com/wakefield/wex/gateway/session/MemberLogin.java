@@ -264,7 +264,7 @@ public final class MemberLogin {
         } else if (Booleans.decode(refusal.isCertain())) {
             member.reject(LoginRejectReason.SESSION_IN_USE, 0);
         } else {
-            disconnect("a new primary does not know yet whether the session is in use");
+            disconnect("a primary does not know yet whether the session is in use");
         }
     }
 

@@ -6,12 +6,16 @@ import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
 import static com.wakefield.wex.protocol.codec.ReportType.CANCELED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.client.SessionOptions;
 import com.wakefield.wex.client.TradingSession;
 import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.gateway.PlainMember;
 import com.wakefield.wex.gateway.TestExchange;
 import com.wakefield.wex.gateway.TestMember;
 import com.wakefield.wex.protocol.LoginFlags;
+import com.wakefield.wex.transport.Endpoint;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +37,27 @@ class SessionInUseTest {
 
         assertThat(tool.getTerminationCause()).endsWith(TradingSession.SESSION_IN_USE_CAUSE);
         owner.enterOrder(ACME);
+    }
+
+    @Test
+    void shouldAcceptOneOfTwoSimultaneousLogins() {
+        exchange.runForMs(500);
+
+        List<TestMember> tools = new ArrayList<>();
+        for (int index = 0; index < 2; index++) {
+            // Each partition gets another login first.
+            exchange.getLink(exchange.getGateway(index), exchange.getPrimary(index))
+                    .setFixedDelayNs(5_000_000);
+            List<Endpoint> gateway = List.of(exchange.getGatewayEndpoints().get(index));
+            tools.add(exchange.connect(new SessionOptions(gateway, exchange.getCredentials(1), TestExchange.TRADING_DAY)
+                    .withLoginFlags(LoginFlags.REJECT_IF_IN_USE)));
+        }
+        exchange.runForMs(5_000);
+
+        assertThat(tools).filteredOn(tool -> tool.getSession().isCaughtUp()).hasSize(1);
+        assertThat(tools)
+                .filteredOn(tool -> tool.getTerminationCause().endsWith(TradingSession.SESSION_IN_USE_CAUSE))
+                .hasSize(1);
     }
 
     @Test
