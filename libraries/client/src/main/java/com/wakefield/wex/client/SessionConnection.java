@@ -57,6 +57,9 @@ final class SessionConnection implements GatewayConnector.Handler {
     /** One read can hold thousands of reports for a slow listener. Reading the clock for each would cost too much. */
     private static final int REPORTS_PER_HEARTBEAT_CHECK = 32;
 
+    private static final String DROP_COPY_LISTING_ERROR =
+            "requestOpenOrders needs a trading session, but this is a drop copy; use OrderTracker.getOrders";
+
     private final EventLoop loop;
     private final SessionOptions options;
     private final SessionListener listener;
@@ -87,6 +90,7 @@ final class SessionConnection implements GatewayConnector.Handler {
     private long reportCount;
     private boolean loggedIn;
     private boolean caughtUp;
+    private boolean isDropCopy;
     private boolean isCorrectingLogin;
     private boolean closed;
     private boolean authenticated;
@@ -171,10 +175,17 @@ final class SessionConnection implements GatewayConnector.Handler {
         if (closed) {
             throw new IllegalStateException("the session is closed");
         }
+        if (isDropCopy) {
+            throw new IllegalStateException(DROP_COPY_LISTING_ERROR);
+        }
         if (orderLister == null) {
             orderLister = new OpenOrderLister(loop, new ListedLogin());
         }
         orderLister.addRequest(callback);
+    }
+
+    boolean isListingOpenOrders() {
+        return orderLister != null && orderLister.hasRequests();
     }
 
     /** Sends {@code request} if the session is logged in. Otherwise the next login sends it from the retry queue. */
@@ -188,10 +199,10 @@ final class SessionConnection implements GatewayConnector.Handler {
             }
         } else if (loggedIn) {
             retryQueue.send(request, connector.getConnection(), loginNumber);
-            connector.onRequestSent();
         } else if (!staleOrderTimer.isScheduled()) {
             staleOrderTimer.schedule(STALE_ORDER_POLL_INTERVAL_NS);
         }
+        connector.onRequest();
     }
 
     void close() {
@@ -209,6 +220,11 @@ final class SessionConnection implements GatewayConnector.Handler {
     @Override
     public boolean awaitsAnswer() {
         return retryQueue.size() > (loggedIn ? 0 : retryQueue.getNextRequestId() - firstHeldRequestId);
+    }
+
+    @Override
+    public boolean hasUnansweredRequest() {
+        return retryQueue.size() > 0;
     }
 
     @Override
@@ -277,7 +293,12 @@ final class SessionConnection implements GatewayConnector.Handler {
         }
         if (!caughtUp && loggedIn && replayProgress.isComplete()) {
             caughtUp = true;
-            listener.onCaughtUp();
+            isDropCopy = positions.get(session, 0) < 0;
+            if (isDropCopy && isListingOpenOrders()) {
+                terminate(DROP_COPY_LISTING_ERROR);
+            } else {
+                listener.onCaughtUp();
+            }
         }
     }
 

@@ -203,10 +203,17 @@ public final class TradingSession implements AutoCloseable {
      * Passes the trading session's open orders to {@code callback}, as of the last report delivered before that call.
      * It needs no replay, and waits until every partition is up. An earlier call that has not finished shares the
      * result.
+     *
+     * @throws IllegalStateException if this is a drop copy. An earlier call ends a drop copy when it has caught up
      */
     public void requestOpenOrders(Consumer<List<RestingOrder>> callback) {
         loop.requireLoopThread();
         connection.requestOpenOrders(callback);
+    }
+
+    /** Returns whether a callback of {@link #requestOpenOrders} is outstanding. */
+    public boolean isListingOpenOrders() {
+        return connection.isListingOpenOrders();
     }
 
     public long getNextRequestId() {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.wakefield.wex.client.SessionOptions;
+import com.wakefield.wex.client.listing.RestingOrder;
 import com.wakefield.wex.client.tracking.OrderTracker;
 import com.wakefield.wex.client.tracking.TrackedOrder;
 import com.wakefield.wex.config.cluster.NodeConfig;
@@ -159,11 +160,14 @@ class OrderTrackerTest {
         if (restarts) {
             tracker = startTracker(1);
         }
+        List<RestingOrder> listedOrders = new ArrayList<>();
+        tracker.getSession().requestOpenOrders(listedOrders::addAll);
         exchange.runForMs(5_000);
 
         assertThat(resetCount).isOne();
         assertThat(tracker).hasToString("1 orders, positions {ACME=30}");
         assertThat(tracker.getOrders().get(0).getLeavesQuantity()).isEqualTo(70);
+        assertThat(listedOrders).extracting(RestingOrder::leavesQuantity).containsExactly(70);
     }
 
     @Test

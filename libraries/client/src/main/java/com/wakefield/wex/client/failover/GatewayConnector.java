@@ -35,6 +35,9 @@ public final class GatewayConnector implements GatewayWatchdog.Listener {
         /** Returns whether a request that was sent on the active connection is unanswered. */
         boolean awaitsAnswer();
 
+        /** Like {@link #awaitsAnswer}, but includes the requests that wait for a login. */
+        boolean hasUnansweredRequest();
+
         /** Holds new requests until the next login. Returns for how long the orders in flight can take effect. */
         long stopSending();
     }
@@ -107,7 +110,8 @@ public final class GatewayConnector implements GatewayWatchdog.Listener {
         keepsStandby = false;
     }
 
-    public void onRequestSent() {
+    /** Call this for each request, also if it waits for a login. */
+    public void onRequest() {
         watchdog.onRequestSent();
     }
 
@@ -138,7 +142,7 @@ public final class GatewayConnector implements GatewayWatchdog.Listener {
 
     @Override
     public boolean awaitsAnswer() {
-        return handler.awaitsAnswer();
+        return handler.hasUnansweredRequest();
     }
 
     @Override
@@ -327,6 +331,7 @@ public final class GatewayConnector implements GatewayWatchdog.Listener {
         public void onOpen(Connection connection) {
             if (this == active) {
                 watchdog.watchConnection(connection);
+                watchdog.onRequestSent();
                 handler.onOpen(connection);
                 return;
             }

@@ -68,6 +68,10 @@ public final class OpenOrderLister {
         }
     }
 
+    public boolean hasRequests() {
+        return !callbacks.isEmpty();
+    }
+
     /** Discards the progress. Call this at each new connection, whose reports may continue another history. */
     public void restartListing() {
         ordersByFirstId.clear();

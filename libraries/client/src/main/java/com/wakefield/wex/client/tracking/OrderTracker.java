@@ -1,5 +1,6 @@
 package com.wakefield.wex.client.tracking;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.client.SessionListener;
@@ -40,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OrderTracker implements AutoCloseable {
     private static final long CHECKPOINT_INTERVAL_NS = SECONDS.toNanos(5);
+    private static final long LISTING_POLL_INTERVAL_NS = MILLISECONDS.toNanos(5);
 
     /** Gets each report after the tracker has applied it. */
     @FunctionalInterface
@@ -273,9 +275,11 @@ public final class OrderTracker implements AutoCloseable {
         undecidedRequestIds.clear();
     }
 
-    /** Waits for the answers, because closing the session would discard an unanswered cancel. */
+    /** Waits for the answers, because closing the session would discard an unanswered cancel or listing. */
     private void resetIfAnswered() {
-        if (session.getUnansweredCount() == 0) {
+        if (session.isListingOpenOrders()) {
+            resetTimer.schedule(LISTING_POLL_INTERVAL_NS);
+        } else if (session.getUnansweredCount() == 0) {
             SessionOptions replayOptions = options.withTradingDay(session.getTradingDay())
                     .withReplay(ReplayStart.START_OF_DAY, List.of())
                     .withHighestSentOrderId(session.getHighestOrderId());

@@ -4,6 +4,7 @@ import static com.wakefield.wex.gateway.TestExchange.ACME;
 import static com.wakefield.wex.gateway.TestExchange.TEN_DOLLARS;
 import static com.wakefield.wex.gateway.TestExchange.ZETA;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import com.wakefield.wex.client.TradingSession;
 import com.wakefield.wex.client.listing.RestingOrder;
@@ -64,6 +65,28 @@ class OpenOrderListTest {
                 sendRandomRequests(restarted, step < 100 ? 10 : 0, true);
             }
         }
+    }
+
+    @Test
+    void shouldRefuseTheRequestOfADropCopy() {
+        TestMember dropCopy = exchange.logIn(TestExchange.DROP_COPY_SESSION);
+        exchange.waitUntil(dropCopy.getSession()::isCaughtUp);
+
+        assertThatIllegalStateException()
+                .isThrownBy(() -> dropCopy.getSession().requestOpenOrders(orders -> {}))
+                .withMessageContaining("drop copy");
+        exchange.runForMs(1_000);
+        assertThat(dropCopy.isTerminated()).isFalse();
+    }
+
+    @Test
+    void shouldEndADropCopyWhoseRequestPrecededItsLogin() {
+        TestMember dropCopy = exchange.connect(exchange.createOptions(TestExchange.DROP_COPY_SESSION));
+
+        dropCopy.getSession().requestOpenOrders(orders -> {});
+        exchange.runForMs(1_000);
+
+        assertThat(dropCopy.getTerminationCause()).contains("drop copy");
     }
 
     @Test

@@ -68,6 +68,45 @@ class StandbyConnectionTest {
         assertThat(measureCancelMs(member)).isLessThan(150);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 500})
+    void shouldLeaveAGatewayThatIsFrozenAtTheLogin(int cancelDelayMs) {
+        exchange.addGateway();
+        TestMember member = enterOrder(3_000);
+        exchange.getProcess(exchange.getGateway(1)).pause();
+
+        gateway.crash();
+        exchange.runForMs(cancelDelayMs);
+
+        assertThat(measureCancelMs(member)).isLessThan(100);
+    }
+
+    @Test
+    void shouldLeaveAGatewayThatFreezesWhileItDrains() {
+        TestMember member = enterOrder(3_000);
+        exchange.getNode(exchange.getGateway(0)).startDrain();
+        exchange.waitUntil(() -> !member.getSession().isLoggedIn());
+
+        gateway.pause();
+
+        assertThat(measureCancelMs(member)).isLessThan(100);
+    }
+
+    @Test
+    void shouldStayWithAGatewayWhoseLoginWaitsForThePartition() {
+        exchange.addGateway();
+        TestMember member = enterOrder(3_000);
+        exchange.pauseNodes(exchange.getReplicas(0));
+
+        gateway.crash();
+        member.getSession().cancel(1, ACME);
+        exchange.runForMs(1_500);
+        exchange.resumePartition(0);
+        exchange.waitForAnswers(member);
+
+        assertThat(member.getDisconnectCount()).isOne();
+    }
+
     @Test
     void shouldStayWithAGatewayThatWaitsForThePartition() {
         TestMember member = enterOrder(3_000);
