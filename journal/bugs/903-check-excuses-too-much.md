@@ -18,4 +18,4 @@ Status: fixed.
 
 **Cost.** A starved load generator now fails the check. A FIX session's long waits are only counted, because nothing in a history shows that its shard was up. So are those of a history with one session.
 
-`wex chaos --no-speed-limits` leaves `CANCEL_WAIT` out, like the other limits that need free cores. That followed a run with about eight runnable threads per CPU, in which cancels from its first seconds waited 7 s around a gateway's kill. That run was not traced.
+`wex chaos --no-speed-limits` leaves `CANCEL_WAIT` out, like the other limits that need free cores. That followed a run with about eight runnable threads per CPU, in which cancels from its first seconds waited 7 s around a gateway's kill. [Its trace](../leads-members.md#cancels-that-waited-7-s) shows three failovers in a row.

@@ -43,7 +43,7 @@ class RecoveryIT extends SystemTestBase {
                 .as("the sessions that lost their gateway during the load")
                 .isNotEmpty();
         assertThat(summary.get("unanswered").asLong()).isZero();
-        assertThat(runWex("check O --dir D")).contains("against 3 journals", "Result: clean");
+        assertThat(startWex("check O --dir D").expectSafeHistory()).contains("against 3 journals");
     }
 
     /** Returns the sessions that sent a request after a login other than their first. */

@@ -1,0 +1,24 @@
+# Suspicions about gateways and the client library
+
+Those that proved true are bugs 1160 and up.
+
+| Suspicion | Evidence |
+|---|---|
+| `MoveSession` holds a session's cancels without a bound | The library waits only for the orders in flight, and at most until their deadline. With the old gateway cut off at that moment, a cancel took 33 ms: `SlowMachineTest.shouldHoldACancelDuringAMoveOnlyUntilTheDeadlineOfTheOrdersInFlight`. Sending it sooner would let it overtake held orders. A silent new gateway did hold it, which is [bug 1160](bugs/1160-cancels-wait-for-a-silent-login.md) |
+| `setQuote` with 0 shares cancels nothing while another partition is down | True before the fix of [bug 745](bugs/745-set-quote-adopts-another-order.md), which now cancels whenever the session is logged in |
+| After `StopSending`, orders in flight get `BUSY` | That was [bug 751](bugs/751-drain-refuses-orders.md): the gateway now waits for their answers |
+
+## Cancels that waited 7 s
+
+One fault campaign with eight runnable threads per CPU violated `CANCEL_WAIT`. Its history and journals give this for the first session, in seconds after its cancel was sequenced:
+
+| Time | Event |
+|---|---|
+| 0.4 | The campaign cuts gateway 0's outbound links |
+| 0.7 | Gateway 1 has been silent on the starved host, so the session logs in at gateway 0. That login reaches only one partition |
+| 3.0 | Gateway 0 concludes that it is cut off, and disconnects its members |
+| 4.2 | The session's streams open at gateway 1 |
+| 4.3 | The campaign kills gateway 1, before the replay |
+| 6.7 | The streams open at gateway 0, and the answer arrives. There was no standby connection yet, and handshakes took up to 2 s |
+
+So the cancel took effect at once, and its answer waited for three failovers of 1 to 2.4 s each. Nothing was stuck. The limit of 5 s presumes free cores, so no system test with two gateways applies it.
