@@ -11,7 +11,7 @@ Status: fixed.
 **Fix.** The fill is sent again as ExecType F, with `-R1` after its ExecID, since a member drops a known ExecID. A later H refers to that ExecID.
 The stored message refers to the fill's, as an H does, so the order may have left memory. `find-order` shows it as `reinstated`.
 
-**Limit.** A drop copy that had not yet read the break gets no such F. A later H then matches its fill only by SecondaryExecID.
+It caused [bug 1201](1201-repeated-break-names-unknown-fill.md).
 
 **Test.** `RecoveryNoticeTest.shouldSendAFillAgainWhoseBreakIsVoidAndReferToThatInALaterBreak`.
 

@@ -15,6 +15,7 @@ import com.wakefield.wex.fix.orders.Order;
 import com.wakefield.wex.fix.orders.OrderTable;
 import com.wakefield.wex.fix.orders.SideIndex;
 import com.wakefield.wex.fix.orders.UsedClOrdIds;
+import com.wakefield.wex.fix.store.EventIndex;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.attribute.AttributeDecoder;
@@ -130,14 +131,27 @@ final class ReportProcessor {
         switch (report.reportType()) {
             case ACCEPTED, REPLACED, CANCELED, FILLED ->
                 outbox.sendCopy(dropCopy, report, source.events.findFirstIndex(report.partition(), sequence), sequence);
-            case NOTICE, BROKEN -> {
-                long newsIndex = source.events.findFirstIndex(report.partition(), sequence);
-                LongStream.rangeClosed(newsIndex, source.events.getLastIndexOfNotice(newsIndex))
-                        .filter(index -> source.events.findCanceledSequence(index) <= previousSequence)
-                        .forEach(index -> outbox.sendCopy(dropCopy, report, index, 0));
-            }
+            case NOTICE, BROKEN -> copyNotice(source.events, dropCopy, report, previousSequence);
             default -> {}
         }
+    }
+
+    /**
+     * Omits the messages about fills after {@code previousSequence}, which the drop copy lacks. A later break refers to
+     * a reinstated fill's new ExecID, so a drop copy that has the fill first gets the void break too.
+     */
+    private void copyNotice(EventIndex events, SessionState dropCopy, ReportDecoder report, long previousSequence) {
+        long newsIndex = events.findFirstIndex(report.partition(), report.reportSequence());
+        long[] indexes = LongStream.rangeClosed(newsIndex, events.getLastIndexOfNotice(newsIndex))
+                .filter(index -> events.findCanceledSequence(index) <= previousSequence)
+                .toArray();
+        LongStream missedBreakIndexes = LongStream.of(indexes)
+                .map(events::findVoidBreakSequence)
+                .filter(sequence -> sequence > previousSequence)
+                .sorted()
+                .map(sequence -> events.findFirstIndex(report.partition(), sequence));
+        LongStream.concat(missedBreakIndexes, LongStream.of(indexes))
+                .forEach(index -> outbox.sendCopy(dropCopy, report, index, 0));
     }
 
     /**
@@ -227,6 +241,10 @@ final class ReportProcessor {
         String text = formatNewsPrefix(notice) + " are void, and "
                 + (cancelsKeptOrders ? "all of this session's" : "its") + " open orders are "
                 + (hasKeptOrders && !cancelsKeptOrders ? "kept" : "canceled");
+        if (!state.getFormat().isBefore(FixFormat.V6)) {
+            // A recovered shard repeats the News, when valid reports have long followed it.
+            text += "; valid reports resume at ExecID " + formatExecId(notice, notice.reportSequence());
+        }
         long newsIndex = outbox.sendReport(session, SessionMessages.createMessage(FIX44MsgTypes.News, text), true);
         tradeCancels.cancelVoidFills(session, notice);
         session.getOrders(notice.session())

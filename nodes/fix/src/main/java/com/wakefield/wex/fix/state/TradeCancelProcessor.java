@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -59,20 +60,21 @@ final class TradeCancelProcessor {
             return;
         }
         Map<Long, Totals> totalsByOrder = new HashMap<>();
-        voidFills.forEach(fill -> totalsByOrder
-                .computeIfAbsent(fill.firstOrderId(), id -> new Totals())
-                .addFill(fill));
-        session.fills
-                .listFills(notice, totalsByOrder::containsKey)
-                .forEach(fill ->
-                        requireNonNull(totalsByOrder.get(fill.firstOrderId())).addFill(fill));
+        voidFills.forEach(fill -> totalsByOrder.putIfAbsent(fill.firstOrderId(), new Totals()));
+        Map<Long, Long> fillSequencesByIndex = new HashMap<>();
+        Stream.concat(voidFills.stream(), session.fills.listFills(notice, totalsByOrder::containsKey))
+                .forEach(fill -> {
+                    requireNonNull(totalsByOrder.get(fill.firstOrderId())).addFill(fill);
+                    // A break has the message index of its fill, and a higher sequence.
+                    fillSequencesByIndex.merge(fill.messageIndex(), fill.reportSequence(), Math::min);
+                });
         OrderTable orders = session.getOrders(notice.session());
         for (Fill fill : voidFills) {
             Totals totals = requireNonNull(totalsByOrder.get(fill.firstOrderId()));
             totals.quantity -= fill.quantity();
             totals.notional -= fill.getNotional();
             if (fill.quantity() < 0) {
-                undoBreak(session, fill, notice, totals);
+                undoBreak(session, fill, requireNonNull(fillSequencesByIndex.get(fill.messageIndex())), notice, totals);
                 continue;
             }
             Order order = orders.findByFirstOrderId(fill.firstOrderId());
@@ -132,7 +134,8 @@ final class TradeCancelProcessor {
     /**
      * FIX cannot cancel an ExecType H, so the fill is sent again. Before {@link FixFormat#V6}, only the News says so.
      */
-    private void undoBreak(SessionState session, Fill voidBreak, ReportDecoder notice, Totals totals) {
+    private void undoBreak(
+            SessionState session, Fill voidBreak, long fillSequence, ReportDecoder notice, Totals totals) {
         OrderTable orders = session.getOrders(notice.session());
         removeBrokenShares(orders, voidBreak.firstOrderId(), voidBreak.quantity(), voidBreak.price());
         if (state.getFormat().isBefore(FixFormat.V6) || voidBreak.messageIndex() == FillLog.NO_MESSAGE) {
@@ -145,7 +148,8 @@ final class TradeCancelProcessor {
             order.update().status((byte) OrdStatusValues.Filled);
         }
         session.fills.addReinstatement(voidBreak.messageIndex());
-        session.events.addTradeCancel(sendMessage(session, voidBreak, notice, totals, 0), voidBreak.reportSequence());
+        session.events.addReinstatement(
+                sendMessage(session, voidBreak, notice, totals, 0), fillSequence, voidBreak.reportSequence());
     }
 
     /** Sends ExecType H for a fill, and F for a break. */

@@ -20,12 +20,14 @@ public final class EventIndex {
     private final Int2ObjectHashMap<PagedLongArray> entriesByPartition = new Int2ObjectHashMap<>();
     private final LongTable lastIndexesByNewsIndex;
     private final LongTable fillSequencesByCancelIndex;
+    private final LongTable breakSequencesByReinstatementIndex;
 
     public EventIndex(Arena arena, long hashSeed) {
         this.arena = arena;
         this.hashSeed = hashSeed;
         this.lastIndexesByNewsIndex = LongTable.createMap(arena, hashSeed);
         this.fillSequencesByCancelIndex = LongTable.createMap(arena, hashSeed);
+        this.breakSequencesByReinstatementIndex = LongTable.createMap(arena, hashSeed);
     }
 
     public void addEvent(int partition, long reportSequence, long messageIndex) {
@@ -45,7 +47,17 @@ public final class EventIndex {
         fillSequencesByCancelIndex.put(messageIndex, fillSequence);
     }
 
-    /** Returns the report sequence of the fill that message {@code messageIndex} cancels, or 0. */
+    public void addReinstatement(long messageIndex, long fillSequence, long breakSequence) {
+        addTradeCancel(messageIndex, fillSequence);
+        breakSequencesByReinstatementIndex.put(messageIndex, breakSequence);
+    }
+
+    /** Returns the report sequence of the void break that message {@code messageIndex} reverses, or 0. */
+    public long findVoidBreakSequence(long messageIndex) {
+        return breakSequencesByReinstatementIndex.get(messageIndex);
+    }
+
+    /** Returns the report sequence of the fill that message {@code messageIndex} cancels or reinstates, or 0. */
     public long findCanceledSequence(long messageIndex) {
         return fillSequencesByCancelIndex.get(messageIndex);
     }
@@ -84,6 +96,7 @@ public final class EventIndex {
     public void writeTo(DataOutput output) throws IOException {
         lastIndexesByNewsIndex.writeTo(output);
         fillSequencesByCancelIndex.writeTo(output);
+        breakSequencesByReinstatementIndex.writeTo(output);
         output.writeInt(entriesByPartition.size());
         for (int partition : entriesByPartition.keySet()) {
             output.writeInt(partition);
@@ -94,6 +107,7 @@ public final class EventIndex {
     public void readFrom(DataInput input) throws IOException {
         lastIndexesByNewsIndex.readFrom(input);
         fillSequencesByCancelIndex.readFrom(input);
+        breakSequencesByReinstatementIndex.readFrom(input);
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             getEntries(input.readInt()).readFrom(input);
         }

@@ -77,7 +77,7 @@ class FixStateTest {
                 .containsExactly(
                         "order 7: 0",
                         "order 8: 0",
-                        "partition 0 has lost data: its reports after ExecID 1-0-1 are void, and its open orders are canceled",
+                        "partition 0 has lost data: its reports after ExecID 1-0-1 are void, and its open orders are canceled; valid reports resume at ExecID 1-0-1002",
                         "order 8: 4",
                         "order 7: 4");
     }

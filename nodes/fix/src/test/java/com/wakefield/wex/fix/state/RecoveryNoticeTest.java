@@ -12,13 +12,16 @@ import com.wakefield.wex.protocol.codec.BooleanType;
 import com.wakefield.wex.protocol.codec.FixAccountInputEncoder;
 import com.wakefield.wex.protocol.codec.FixLinkInputEncoder;
 import com.wakefield.wex.protocol.codec.FixRestoreInputEncoder;
+import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A recovered partition has lost reports that a drop copy has had. */
 class RecoveryNoticeTest {
@@ -186,6 +189,47 @@ class RecoveryNoticeTest {
         shard.restoreSnapshot(shard.writeSnapshot());
         applyReport(TRADER, 1_004, ReportType.BROKEN, 100, 0);
         assertThat(formatLastMessage(TRADER)).contains("|17=1-0-1004|19=1-0-2-R1|150=H|39=4|", "|14=0|");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void shouldReferOnlyToExecIdsThatALaggingDropCopyHolds(int lastReadSequence) throws IOException {
+        createSessions();
+        List<ReportType> types = List.of(ReportType.ACCEPTED, ReportType.FILLED, ReportType.BROKEN);
+        for (int sequence = 1; sequence <= types.size(); sequence++) {
+            applyReport(TRADER, sequence, types.get(sequence - 1), 100, sequence == 1 ? 100 : 0);
+        }
+        // The fill is void too if the drop copy has not read it.
+        long lastValidSequence = Math.min(lastReadSequence, 2);
+        Consumer<ReportEncoder> notice = report -> report.reportType(ReportType.NOTICE)
+                .session(TRADER)
+                .reportSequence(1_003)
+                .previousOrderId(lastValidSequence);
+        for (int sequence = 1; sequence <= lastReadSequence; sequence++) {
+            applyReport(DROP_COPY, sequence, types.get(sequence - 1), 100, sequence == 1 ? 100 : 0);
+        }
+        shard.applyReport(TRADER, notice);
+        shard.restoreSnapshot(shard.writeSnapshot());
+
+        shard.applyReport(DROP_COPY, notice);
+
+        if (lastReadSequence == 1) {
+            assertThat(listCanceledExecIds(DROP_COPY)).isEmpty();
+            assertThat(formatLastMessage(DROP_COPY)).doesNotContain("|150=F|");
+            return;
+        }
+        assertThat(formatLastMessage(DROP_COPY)).contains("|17=1-0-2-R1|150=F|");
+        applyReport(DROP_COPY, 1_004, ReportType.BROKEN, 100, 0);
+        assertThat(listCanceledExecIds(DROP_COPY)).containsExactly("1-0-2", "1-0-2-R1");
+    }
+
+    @Test
+    void shouldNameTheEndOfTheVoidReportsBecauseARecoveredShardRepeatsTheNews() {
+        createSessions();
+
+        applyReport(TRADER, 1_003, ReportType.NOTICE, 0, 0);
+
+        assertThat(formatLastMessage(TRADER)).contains("; valid reports resume at ExecID 1-0-1003|");
     }
 
     @Test

@@ -113,8 +113,8 @@ class VoidFillTest {
                 keptPosition,
                 ControlInputs.encodeRecovery(exchange.getConfig().getFirstRecoveryNumber() + 1, true));
 
-        assertThat(seller.expectMessage("35=B").get(FIX44Tags.Headline)).endsWith("orders are kept");
-        assertThat(buyer.expectMessage("35=B").get(FIX44Tags.Headline)).endsWith("orders are canceled");
+        assertThat(seller.expectMessage("35=B").get(FIX44Tags.Headline)).contains("orders are kept; ");
+        assertThat(buyer.expectMessage("35=B").get(FIX44Tags.Headline)).contains("orders are canceled; ");
         buyer.expectMessage("150=4|14=0|151=0");
         seller.enterOrder("54=2|11=C|44=10");
         seller.expectSilence();
