@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** Each export took the current reference prices and listings.
 
-**Fix.** A repeated export keeps the earlier rows of the symbols without a trade, also of those that have been delisted since.
+**Fix.** The matcher records each symbol's reference price and listing at the close. The first fix kept the rows of the previous export, which caused [bug 1185](1185-repeated-date-keeps-void-closes.md).
 
-**Test.** `OfficialPricesTest`.
+**Test.** `OfficialPricesTest`, `ClosingFilesIT`.
 
-**Cost.** A symbol that is listed after the close still gains a row, and one whose only trades are broken takes its current reference price.
+**Cost.** A symbol that is listed after the close still gains a row.

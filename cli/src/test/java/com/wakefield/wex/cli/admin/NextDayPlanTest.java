@@ -24,6 +24,7 @@ class NextDayPlanTest {
                 1,
                 10_0000,
                 12_0000,
+                10_0000,
                 0,
                 0,
                 false,

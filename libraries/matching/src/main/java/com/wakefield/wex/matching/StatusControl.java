@@ -37,6 +37,9 @@ public final class StatusControl {
         if (!state.isMarketClosed) {
             MarketStatus previousStatus = state.getMarketStatus();
             for (OrderBook book : state.books) {
+                if (state.rules.recordsClosingPrices()) {
+ book.referencePriceAtClose = book.getListedReferencePrice();
+}
                 auctions.scheduleClose(book, !state.isSuspended(book));
             }
             state.isMarketClosed = true;

@@ -24,6 +24,22 @@ class TradingStatusTest extends EngineFixture {
     }
 
     @Test
+    void shouldKeepTheReferencePriceOfTheCloseUntilTheNextClose() {
+        sendInput(ControlInputs.encodeReferencePrice(ACME, 100));
+        sendInput(ControlInputs.encodeReferencePrice(BOLT, 200));
+        sendInput(ControlInputs.encodeMarketHours(false));
+        sendInput(ControlInputs.encodeReferencePrice(ACME, 50));
+        sendInput(ControlInputs.encodeDelisting(BOLT, true));
+        sendInput(ControlInputs.encodeMarketHours(false));
+
+        assertThat(engine.getBooks()).extracting(OrderBook::getOfficialReferencePrice).containsExactly(100, 200);
+
+        sendInput(ControlInputs.encodeMarketHours(true));
+        sendInput(ControlInputs.encodeMarketHours(false));
+        assertThat(engine.getBooks()).extracting(OrderBook::getOfficialReferencePrice).containsExactly(50, 0);
+    }
+
+    @Test
     void shouldCenterTheCollarOnANewReferencePriceUntilTheNextTrade() {
         sendInput(ControlInputs.encodeSymbolRules(ACME, 0, 500));
         enterBuy(1, 100, "10.00");

@@ -148,6 +148,7 @@ public final class MarketOperations {
      *
      * @param halted its own halt, whatever the state of the market
      * @param lastOrReferencePrice that of its last trade, unless the reference price was set later
+     * @param officialReferencePrice the reference price at the close, or 0 if the symbol was delisted then
      */
     public record SymbolStatus(
             long symbol,
@@ -159,6 +160,7 @@ public final class MarketOperations {
             long tradeCount,
             int referencePrice,
             int lastOrReferencePrice,
+            int officialReferencePrice,
             int collarBasisPoints,
             int luldTier,
             boolean restrictsShortSales,

@@ -46,15 +46,13 @@ public final class OfficialPrices {
     }
 
     /**
-     * Writes a row for each of {@code symbols} that is listed or has traded. Without a trade, the close is the
-     * reference price. A symbol keeps such a row of an existing {@code file}, since a reference price or a delisting
-     * that follows the close is for the next day.
+     * Writes a row for each of {@code symbols} that was listed at the close or has traded. Without a trade, the close is the
+     * reference price of that time.
      */
     public void writeFile(Path file, List<SymbolStatus> symbols) {
-        Map<Long, Integer> untradedCloses = readUntradedCloses(file);
         List<SymbolStatus> sortedSymbols = symbols.stream()
                 .filter(status ->
-                        !status.delisted() || status.tradeCount() > 0 || untradedCloses.containsKey(status.symbol()))
+                        status.officialReferencePrice() > 0 || status.tradeCount() > 0)
                 .sorted(Comparator.comparing(status -> Symbols.decode(status.symbol())))
                 .toList();
         try (CsvWriter csv = new CsvWriter(file, COLUMN_NAMES)) {
@@ -64,31 +62,12 @@ public final class OfficialPrices {
                 csv.addOptionalPrice(summary.open);
                 csv.addOptionalPrice(summary.high);
                 csv.addOptionalPrice(summary.low);
-                int referencePrice = untradedCloses.getOrDefault(status.symbol(), status.referencePrice());
-                csv.addOptionalPrice(summary.tradeCount == 0 ? referencePrice : summary.close);
+                csv.addOptionalPrice(summary.tradeCount == 0 ? status.officialReferencePrice() : summary.close);
                 csv.addNumber(summary.volume);
                 csv.addNumber(summary.tradeCount);
                 csv.endRow();
             }
             csv.commit();
         }
-    }
-
-    private static Map<Long, Integer> readUntradedCloses(Path file) {
-        Map<Long, Integer> closes = new HashMap<>();
-        if (Files.exists(file)) {
-            try (CsvReader csv = CsvReader.open(file, "symbol", "close", "trade_count")) {
-                while (csv.nextRow()) {
-                    if (csv.getLong(csv.findColumn("trade_count"), 0, Long.MAX_VALUE) == 0) {
-                        closes.put(
-                                csv.parseValue(
-                                        csv.findColumn("symbol"),
-                                        cell -> Symbols.encode(CsvWriter.removeApostrophe(cell))),
-                                csv.parseValue(csv.findColumn("close"), Prices::parse));
-                    }
-                }
-            }
-        }
-        return closes;
     }
 }

@@ -16,30 +16,17 @@ import org.junit.jupiter.api.io.TempDir;
 
 class OfficialPricesTest {
     @Test
-    void shouldKeepTheRowsOfUntradedSymbolsThroughChangesAfterTheClose(@TempDir Path directory) throws IOException {
+    void shouldTakeTheRowsOfUntradedSymbolsFromTheCloseAndNotFromAnEarlierFile(@TempDir Path directory) throws IOException {
         Path file = directory.resolve("prices.csv");
-        OfficialPrices prices = new OfficialPrices();
-        prices.addTrade(Symbols.encode("AAA"), Prices.parse("11"), 100);
-        prices.writeFile(
-                file,
-                List.of(
-                        createStatus("AAA", "10", false),
-                        createStatus("BBB", "20", false),
-                        createStatus("CCC", "30", false)));
+        new OfficialPrices().writeFile(file, List.of(createStatus("AAA", "9", false), createStatus("CCC", "9", false)));
 
-        new OfficialPrices()
-                .writeFile(
-                        file,
-                        List.of(
-                                createStatus("AAA", "10", false),
-                                createStatus("BBB", "20", true),
-                                createStatus("CCC", "15", false)));
+        new OfficialPrices().writeFile(file, List.of(createStatus("AAA", "10", false), createStatus("BBB", "20", true), createStatus("CCC", "0", true)));
 
-        assertThat(Files.readAllLines(file)).endsWith("AAA,,,,10.00,0,0", "BBB,,,,20.00,0,0", "CCC,,,,30.00,0,0");
+        assertThat(Files.readAllLines(file).stream().skip(1)).containsExactly("AAA,,,,10.00,0,0", "BBB,,,,20.00,0,0");
     }
 
-    private static SymbolStatus createStatus(String symbol, String referencePrice, boolean isDelisted) {
-        int price = Prices.parse(referencePrice);
+    private static SymbolStatus createStatus(String symbol, String priceAtClose, boolean isDelisted) {
+        int price = Prices.parse("15");
         return new SymbolStatus(
                 Symbols.encode(symbol),
                 MarketStatus.CLOSED,
@@ -49,7 +36,8 @@ class OfficialPricesTest {
                 0,
                 0,
                 price,
-                price,
+price,
+Prices.parse(priceAtClose),
                 0,
                 0,
                 false,

@@ -139,6 +139,11 @@ public record PartitionRules(int version, int maxOpenOrdersPerSession, int maxOp
         return version >= 5;
     }
 
+    /** Before version 5, a book keeps no reference price of the close, which a snapshot of that time lacks. */
+    public boolean recordsClosingPrices() {
+        return version >= 5;
+    }
+
     /** Before version 5, the free depth of a sweep also covers the slices that it renews. */
     public boolean chargesRenewedSlices() {
         return version >= 5;

@@ -1,5 +1,6 @@
 package com.wakefield.wex.system.days;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.system.SystemTestBase;
@@ -10,12 +11,15 @@ import org.junit.jupiter.api.Test;
 
 class ClosingFilesIT extends SystemTestBase {
     @Test
-    void shouldWriteMissingOfficialPricesAtARepeatedClose() throws IOException {
+    void shouldWriteMissingOfficialPricesAsOfTheFirstClose() throws IOException {
         createCluster("--partitions 1 --sessions 2 --fix-sessions 0 --publishers 1 --relays 1");
         runWex("admin close --dir D");
         Path file = workingDirectory.resolve("D/days/" + loadClusterConfig().tradingDay() + "/prices.csv");
         String expectedText = Files.readString(file);
         Files.delete(file);
+        List<String> symbols = loadClusterConfig().listSymbols();
+        runWex("admin set-reference-price --dir D " + symbols.get(0) + " 1.23");
+        runWex("admin delist-symbol --dir D " + symbols.get(1));
 
         runWex("admin close --dir D");
 
