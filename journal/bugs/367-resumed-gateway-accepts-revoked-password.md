@@ -23,3 +23,6 @@ which ends the connections that the password already has.
 **Test.** `PausedGatewayIT`, the lease cases of `ConfigPollerTest`, and one for each of the FIX, ITCH and WebSocket ports.
 
 **Cost.** Once no partition has had two running replicas for 15 s, nobody can log in; connected clients stay. Such a revocation takes 15 s longer while a node is down.
+
+**Why the first cost stays.** Two replicas of a partition can accept a revocation without the third. A node that reaches at most one replica of each cannot tell whether the others are down, or are cut off from it and have just done so.
+It can serve logins only by accepting a revoked password in the second case, or if every revocation needs every node, which one lost host would block. No partition trades in the first case.

@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** Each write fills one sector. A shorter file of an earlier release is padded once, through a rename. `FileSystemDisk` syncs the parent of each directory that it creates.
 
-**Test.** `ValueFileTest`. No test observes the parent's sync.
+**Test.** `ValueFileTest`, `FileSystemDiskTest.shouldSyncTheParentOfEachDirectoryThatItCreates`.
 
 **Cost.** None.

@@ -10,4 +10,4 @@ Status: fixed.
 
 **Fix.** It does not journal one during the pre-open. A recovery no longer asks about a tail that has only this input, which a restored primary can journal in the milliseconds before it halts.
 
-**Test.** `OperatorCommandsTest.shouldStayInTheFirstDaysPreOpenThroughAFailover`. No test forces the recovery's race; that change was checked by hand on the failed run's directory.
+**Test.** `OperatorCommandsTest.shouldStayInTheFirstDaysPreOpenThroughAFailover`. `JournalTailTest` has the journal that the recovery's race leaves.

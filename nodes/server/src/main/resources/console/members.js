@@ -1,4 +1,4 @@
-// The members that send most, and those that get the most busy replies.
+// The members' sessions that send most, and those that get the most busy replies.
 
 import { createElement } from "./dom.js";
 import { formatSum } from "./format.js";
@@ -16,7 +16,7 @@ export function createHotMembers(cluster) {
   const messageRates = cluster.sumSeries(MESSAGE_GAUGE);
   const busyRates = cluster.sumSeries(BUSY_GAUGE);
   const members = new Set([...listTopMembers(messageRates), ...listTopMembers(busyRates)]);
-  const headings = ["Member", "Messages/s", "Busy/s"].map((text) => createElement("th", {}, text));
+  const headings = ["Session", "Messages/s", "Busy/s"].map((text) => createElement("th", {}, text));
   const rows = [...members].map((member) =>
     createElement(
       "tr",

@@ -38,8 +38,8 @@ public final class StatusControl {
             MarketStatus previousStatus = state.getMarketStatus();
             for (OrderBook book : state.books) {
                 if (state.rules.recordsClosingPrices()) {
- book.referencePriceAtClose = book.getListedReferencePrice();
-}
+                    book.referencePriceAtClose = book.getListedReferencePrice();
+                }
                 auctions.scheduleClose(book, !state.isSuspended(book));
             }
             state.isMarketClosed = true;

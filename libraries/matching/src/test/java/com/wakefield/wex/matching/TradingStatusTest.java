@@ -32,11 +32,15 @@ class TradingStatusTest extends EngineFixture {
         sendInput(ControlInputs.encodeDelisting(BOLT, true));
         sendInput(ControlInputs.encodeMarketHours(false));
 
-        assertThat(engine.getBooks()).extracting(OrderBook::getOfficialReferencePrice).containsExactly(100, 200);
+        assertThat(engine.getBooks())
+                .extracting(OrderBook::getOfficialReferencePrice)
+                .containsExactly(100, 200);
 
         sendInput(ControlInputs.encodeMarketHours(true));
         sendInput(ControlInputs.encodeMarketHours(false));
-        assertThat(engine.getBooks()).extracting(OrderBook::getOfficialReferencePrice).containsExactly(50, 0);
+        assertThat(engine.getBooks())
+                .extracting(OrderBook::getOfficialReferencePrice)
+                .containsExactly(50, 0);
     }
 
     @Test

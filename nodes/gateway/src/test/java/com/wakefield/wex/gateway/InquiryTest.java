@@ -206,8 +206,7 @@ class InquiryTest {
 
         Map<String, Double> metrics = RecordedMetrics.collectFrom(exchange.getNode(exchange.getGateway(0)));
 
-        assertThat(metrics.get("hot_member_messages_per_second member member-1"))
-                .isBetween(19_000.0, 21_000.0);
+        assertThat(metrics.get("hot_member_messages_per_second session 1")).isBetween(19_000.0, 21_000.0);
         assertThat(metrics.get("hot_symbol_messages_per_second symbol ZETA")).isBetween(14_000.0, 16_000.0);
         assertThat(metrics.keySet())
                 .filteredOn(series -> series.startsWith("hot_"))

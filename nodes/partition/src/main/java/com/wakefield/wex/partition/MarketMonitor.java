@@ -17,14 +17,12 @@ import java.util.stream.Collectors;
 
 /** Shows a partition's market to monitoring: its status and halts as metrics, and operators' commands as events. */
 final class MarketMonitor {
-    /** By command, the number of leading arguments that subscribers learn anyway, or that name a blocked member. */
+    /** By command, the number of leading arguments that subscribers learn anyway. */
     private static final Map<String, Integer> PUBLIC_ARGUMENT_COUNTS = Map.of(
             "halt",
             Integer.MAX_VALUE,
             "resume",
             Integer.MAX_VALUE,
-            "kill-switch",
-            1,
             "next-day",
             1,
             "list-symbol",
@@ -97,7 +95,7 @@ final class MarketMonitor {
         }
     }
 
-    /** The console needs no login, so it must not show a member's orders or limits. */
+    /** The console needs no login, so it must not show a member's name, orders or limits. */
     static String redactArguments(String commandText) {
         List<String> words = List.of(commandText.split(" ", -1));
         return words.stream()

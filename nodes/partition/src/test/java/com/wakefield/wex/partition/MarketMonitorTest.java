@@ -15,7 +15,7 @@ class MarketMonitorTest {
         "list-symbol --collar=7.77 NEW 12.34, list-symbol",
         "next-day 2027-01-11 --partitions 4, next-day 2027-01-11",
         "order enter buy 100 ACME 10 --session 1, order",
-        "kill-switch member-2, kill-switch member-2",
+        "kill-switch member-2, kill-switch",
         "set-limits member-2 --max-order-quantity 5, set-limits"
     })
     void shouldShowOnlyTheArgumentsThatArePublic(String commandText, String expectedText) {

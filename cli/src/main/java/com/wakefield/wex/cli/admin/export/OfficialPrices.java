@@ -1,16 +1,11 @@
 package com.wakefield.wex.cli.admin.export;
 
-import com.wakefield.wex.config.csv.CsvReader;
 import com.wakefield.wex.config.csv.CsvWriter;
 import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
-import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** prices.csv: the official open, high, low and close of each symbol, from its trades in their order. */
@@ -46,13 +41,12 @@ public final class OfficialPrices {
     }
 
     /**
-     * Writes a row for each of {@code symbols} that was listed at the close or has traded. Without a trade, the close is the
-     * reference price of that time.
+     * Writes a row for each of {@code symbols} that was listed at the close or has traded. Without a trade, the close
+     * is the reference price of that time.
      */
     public void writeFile(Path file, List<SymbolStatus> symbols) {
         List<SymbolStatus> sortedSymbols = symbols.stream()
-                .filter(status ->
-                        status.officialReferencePrice() > 0 || status.tradeCount() > 0)
+                .filter(status -> status.officialReferencePrice() > 0 || status.tradeCount() > 0)
                 .sorted(Comparator.comparing(status -> Symbols.decode(status.symbol())))
                 .toList();
         try (CsvWriter csv = new CsvWriter(file, COLUMN_NAMES)) {

@@ -16,11 +16,18 @@ import org.junit.jupiter.api.io.TempDir;
 
 class OfficialPricesTest {
     @Test
-    void shouldTakeTheRowsOfUntradedSymbolsFromTheCloseAndNotFromAnEarlierFile(@TempDir Path directory) throws IOException {
+    void shouldTakeTheRowsOfUntradedSymbolsFromTheCloseAndNotFromAnEarlierFile(@TempDir Path directory)
+            throws IOException {
         Path file = directory.resolve("prices.csv");
         new OfficialPrices().writeFile(file, List.of(createStatus("AAA", "9", false), createStatus("CCC", "9", false)));
 
-        new OfficialPrices().writeFile(file, List.of(createStatus("AAA", "10", false), createStatus("BBB", "20", true), createStatus("CCC", "0", true)));
+        new OfficialPrices()
+                .writeFile(
+                        file,
+                        List.of(
+                                createStatus("AAA", "10", false),
+                                createStatus("BBB", "20", true),
+                                createStatus("CCC", "0", true)));
 
         assertThat(Files.readAllLines(file).stream().skip(1)).containsExactly("AAA,,,,10.00,0,0", "BBB,,,,20.00,0,0");
     }
@@ -36,8 +43,8 @@ class OfficialPricesTest {
                 0,
                 0,
                 price,
-price,
-Prices.parse(priceAtClose),
+                price,
+                Prices.parse(priceAtClose),
                 0,
                 0,
                 false,

@@ -5,13 +5,15 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.transport.metrics.MetricSink;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongCounterMap;
 
-/** Names the members and symbols with the most messages, and the members with the most busy replies. */
+/**
+ * Lists the sessions and symbols with the most messages, and the sessions with the most busy replies. Metrics need no
+ * login, so they name no member.
+ */
 public final class ActivityMeter {
     /** Far above the console's rows, which sum all gateways' lists. Equals MAX_RANKING_LENGTH in cluster.js. */
     private static final int TOP_COUNT = 100;
@@ -21,7 +23,7 @@ public final class ActivityMeter {
 
     private static final double NANOS_PER_SECOND = 1e9;
 
-    /** One member's counts in the present window. */
+    /** One session's counts in the present window. */
     public static final class MemberCounts {
         private long messageCount;
         private long busyCount;
@@ -37,7 +39,7 @@ public final class ActivityMeter {
 
     private record Rate(String name, double perSecond) {}
 
-    private final Map<String, MemberCounts> countsByMember = new HashMap<>();
+    private final Int2ObjectHashMap<MemberCounts> countsBySession = new Int2ObjectHashMap<>();
     private final Long2LongCounterMap messageCountsBySymbol = new Long2LongCounterMap(0);
     private List<Rate> memberMessageRates = List.of();
     private List<Rate> memberBusyRates = List.of();
@@ -48,8 +50,8 @@ public final class ActivityMeter {
         windowStartNs = nowNs;
     }
 
-    public MemberCounts getMemberCounts(String member) {
-        return countsByMember.computeIfAbsent(member, unused -> new MemberCounts());
+    public MemberCounts getMemberCounts(int session) {
+        return countsBySession.computeIfAbsent(session, unused -> new MemberCounts());
     }
 
     /** {@code symbol} must be listed, which bounds the memory. */
@@ -64,15 +66,15 @@ public final class ActivityMeter {
         }
         memberMessageRates.forEach(rate -> sink.addGauge(
                 "hot_member_messages_per_second",
-                "The request rates of the 100 members that send most, since metrics were last read.",
+                "The request rates of the 100 sessions that send most, since metrics were last read.",
                 rate.perSecond,
-                "member",
+                "session",
                 rate.name));
         memberBusyRates.forEach(rate -> sink.addGauge(
                 "hot_member_busy_replies_per_second",
-                "The rates of the 100 members that get the most busy replies, since metrics were last read.",
+                "The rates of the 100 sessions that get the most busy replies, since metrics were last read.",
                 rate.perSecond,
-                "member",
+                "session",
                 rate.name));
         symbolMessageRates.forEach(rate -> sink.addGauge(
                 "hot_symbol_messages_per_second",
@@ -86,12 +88,12 @@ public final class ActivityMeter {
         TopRates messages = new TopRates(windowSeconds);
         TopRates busyReplies = new TopRates(windowSeconds);
         TopRates symbols = new TopRates(windowSeconds);
-        countsByMember.forEach((member, counts) -> {
+        countsBySession.forEachInt((session, counts) -> {
             if (messages.admitsCount(counts.messageCount)) {
-                messages.addCount(member, counts.messageCount);
+                messages.addCount(Integer.toString(session), counts.messageCount);
             }
             if (busyReplies.admitsCount(counts.busyCount)) {
-                busyReplies.addCount(member, counts.busyCount);
+                busyReplies.addCount(Integer.toString(session), counts.busyCount);
             }
             counts.messageCount = 0;
             counts.busyCount = 0;

@@ -37,7 +37,7 @@ public final class SnapshotCodec {
                 new Entry(5, new TradeBreaksSection(state)),
                 new Entry(5, new VolatilitySection(state)),
                 new Entry(RULES_5_FORMAT_VERSION, new MemberCancelsSection(state)),
- new Entry(RULES_5_FORMAT_VERSION, new ClosingPricesSection(state)));
+                new Entry(RULES_5_FORMAT_VERSION, new ClosingPricesSection(state)));
     }
 
     public void write(DataOutput output) throws IOException {

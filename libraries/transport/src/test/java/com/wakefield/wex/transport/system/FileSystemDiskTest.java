@@ -11,6 +11,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -59,6 +61,21 @@ class FileSystemDiskTest {
         Files.copy(original.resolve("file"), original.resolve("copy"), StandardCopyOption.COPY_ATTRIBUTES);
         disk.rename("copy", "file");
         assertThat(disk.readFileId("file")).isNotEqualTo(fileId);
+    }
+
+    @Test
+    void shouldSyncTheParentOfEachDirectoryThatItCreates() throws IOException {
+        Path recordingFile = directory.resolve("syncs.jfr");
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            new FileSystemDisk(directory.resolve("data/replica")).open("file").close();
+            recording.dump(recordingFile);
+        }
+
+        assertThat(RecordingFile.readAllEvents(recordingFile))
+                .extracting(event -> event.getString("path"))
+                .contains(directory.toString(), directory.resolve("data").toString());
     }
 
     @Test

@@ -21,9 +21,9 @@ public final class FixCounters {
         activity = new ActivityMeter(nowNs);
     }
 
-    void recordLocalBusyReply(String member) {
+    void recordLocalBusyReply(int session) {
         localBusyCount++;
-        ActivityMeter.MemberCounts counts = activity.getMemberCounts(member);
+        ActivityMeter.MemberCounts counts = activity.getMemberCounts(session);
         counts.addMessages(1);
         counts.addBusyReply();
     }

@@ -349,7 +349,7 @@ final class SessionProtocol {
         batchArrivalNs = transport.getSocketArrivalNs();
         boolean busy = RequestParser.isOrder(fields.getMsgType()) && refusesOrder(fields, msgSeqNum);
         if (busy) {
-            server.getCounters().recordLocalBusyReply(account.member());
+            server.getCounters().recordLocalBusyReply(account.session());
         }
         DirectBuffer input =
                 server.getRequestParser().parse(fields, account.session(), refusedTag, busy, isReplayed, logonTimeMs);

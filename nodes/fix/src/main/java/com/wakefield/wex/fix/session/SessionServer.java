@@ -207,8 +207,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
             expiredOrders.addLong(session.getSession());
             expiredOrders.addLong(request.requestId());
             expiredOrders.addLong(Requests.toQueuedUs(queuedNs));
-            counters.recordLocalBusyReply(
-                    active == null ? "" : active.getAccount().member());
+            counters.recordLocalBusyReply(session.getSession());
         } else if (active != null) {
             active.getLink().send(request, attributes, firstLoginNumber, Requests.toQueuedUs(waitNs), deadlineNs);
         }

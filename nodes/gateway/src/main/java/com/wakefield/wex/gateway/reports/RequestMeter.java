@@ -75,8 +75,8 @@ public final class RequestMeter {
         return creditCount;
     }
 
-    public LoginMeter createLoginMeter(String member) {
-        return new LoginMeter(++loginCount * HASH_MULTIPLIER, activity.getMemberCounts(member));
+    public LoginMeter createLoginMeter(int session) {
+        return new LoginMeter(++loginCount * HASH_MULTIPLIER, activity.getMemberCounts(session));
     }
 
     public void collectMetrics(MetricSink sink) {

@@ -370,7 +370,7 @@ public final class MemberConnection implements ConnectionHandler {
                     directory,
                     partitions,
                     this,
-                    requestMeter.createLoginMeter(account.member()),
+                    requestMeter.createLoginMeter(account.session()),
                     request,
                     gracePeriodMs);
         }

@@ -1,12 +1,12 @@
 package com.wakefield.wex.system.days;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.system.SystemTestBase;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ClosingFilesIT extends SystemTestBase {

@@ -109,7 +109,7 @@ class ConsoleIT extends ConsoleTestBase {
         CompletableFuture<Void> flood =
                 CompletableFuture.runAsync(() -> sendFlood(options, Symbols.encode(symbol), isStopped));
         try {
-            browser.waitForText("#hot-members tr:nth-child(2)", "^flooder \\d");
+            browser.waitForText("#hot-members tr:nth-child(2)", "^" + account.session() + " \\d");
             browser.waitForText("#hot-symbols", "(?m)^" + Pattern.quote(symbol) + "\\s+–\\s+\\d");
             browser.saveScreenshots("flood");
         } finally {
@@ -138,7 +138,7 @@ class ConsoleIT extends ConsoleTestBase {
         sendSignal("STOP", backups);
         browser.waitForText("#status .red", "Market unavailable");
         browser.waitForText("#figures", "Busy replies\\s+[1-9]\\d%");
-        browser.waitForText("#hot-members", "(?m)^member-\\d \\S+ [1-9]");
+        browser.waitForText("#hot-members", "(?m)^\\d+ \\S+ [1-9]");
         sendSignal("CONT", backups);
 
         browser.waitForText("#figures", "Order latency p99\\s+[\\d.]+ s");
