@@ -18,5 +18,4 @@ current directory. Starting at once would make every added or replaced publisher
 **Cost.** An authenticated reader can make such a publisher replay the previous day once, which takes the memory of a second matcher and the disk space of that day's `itch.log`. That also applies after an operator has
 removed the publisher's directory of that day, while two replicas have theirs.
 
-A tester saw a publisher refuse a session once in each of three cases, without a control: a repeated date's second session when it had only that date's first directory,
-a rebuilt session after one more `next-day`, and a session whose directory was deleted while it ran, until its restart. These were not investigated.
+Three further refusals, and the memory of that replay, were [bug 1126](1126-ended-session-is-refused-or-called-replaced.md) and [bug 1127](1127-session-rebuild-is-a-third-matcher.md).

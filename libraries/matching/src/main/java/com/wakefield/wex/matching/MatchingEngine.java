@@ -314,6 +314,13 @@ public final class MatchingEngine implements InputHandler, AutoCloseable {
     }
 
     /**
+     * Returns whether an order has been accepted, or a recovery has skipped the IDs of orders that it may have lost.
+     */
+    public boolean hasUsedOrderIds() {
+        return state.exchangeOrderCount > 0;
+    }
+
+    /**
      * Visits the displayed orders among {@code maxCount} order records from {@code startIndex}, which is 0 at first. An
      * order keeps its index while it rests, so inputs may be applied between the calls of one scan.
      *

@@ -142,6 +142,11 @@ final class Checkpointer {
         }
     }
 
+    /** Returns whether a checkpoint has begun and not ended, and so may have a second matcher. */
+    boolean isSaving() {
+        return earliestSaveNs == Long.MAX_VALUE;
+    }
+
     /** Call this after the worker has stopped. */
     void close() {
         CloseHelper.close(replayedEngine);
@@ -149,9 +154,9 @@ final class Checkpointer {
 
     /**
      * Starts a checkpoint if one is due. The matcher must have just applied {@code entry}. A publisher's memory holds
-     * two matchers, so a large state waits while it {@code hasInterimMatcher}.
+     * two matchers, so a large state waits while it {@code hasSecondMatcher}.
      */
-    void onEntryApplied(LogRecord entry, boolean hasInterimMatcher) {
+    void onEntryApplied(LogRecord entry, boolean hasSecondMatcher) {
         appliedPosition = entry.getEndPosition();
         if (entry.getEpoch() != epoch) {
             epoch = entry.getEpoch();
@@ -161,7 +166,7 @@ final class Checkpointer {
         if (appliedPosition - lastPosition < cluster.settings().snapshotIntervalBytes()
                 || loop.getNowNs() < earliestSaveNs
                 || isDiscarding
-                || (hasInterimMatcher && !isSmall)) {
+                || (hasSecondMatcher && !isSmall)) {
             return;
         }
         lastPosition = appliedPosition;

@@ -19,8 +19,12 @@ public final class EarlierDayReplay {
         CheckpointFile file = new CheckpointFile(session.getDay(), session.getPartition());
         CheckpointFile.Contents checkpoint = file.load(session.getDisk(), 0);
         // A recovery of the partition can have discarded the entries before the checkpoint.
-        return tryReplay(session, checkpoint, journal)
+        boolean isComplete = tryReplay(session, checkpoint, journal)
                 || (checkpoint.header().cursor().position() > 0 && tryReplay(session, createStartContents(), journal));
+        if (!isComplete) {
+            session.markAbandoned();
+        }
+        return isComplete;
     }
 
     private static CheckpointFile.Contents createStartContents() {

@@ -48,6 +48,7 @@ public final class PublisherNode implements ManagedNode {
     private final ReadinessMonitor readinessMonitor;
     private final ItchFeed itchFeed;
     private final Checkpointer checkpointer;
+    private final SecondMatcherQueue secondMatcherQueue;
     private final BinaryFeedServer feedServer;
     private final JournalFollower follower;
     private final ClientDrain drain;
@@ -102,6 +103,7 @@ public final class PublisherNode implements ManagedNode {
                 .map(loop.getIoScheduler()::createPacedDisk)
                 .toList());
         checkpointer = new Checkpointer(loop, disk, cluster, node, checkpoint, itchFeed, failures);
+        secondMatcherQueue = new SecondMatcherQueue(loop, () -> interim != null || checkpointer.isSaving());
         feedServer = new BinaryFeedServer(loop, cluster, node.getEndpoint(Service.FEED), books.getConflator());
         readinessMonitor = new ReadinessMonitor(loop, cluster, node, this::onReadiness);
         drain = new ClientDrain(loop);
@@ -134,6 +136,11 @@ public final class PublisherNode implements ManagedNode {
     /** Also serves {@code session}. Its logins run {@code onLogin}, and wait until another thread has completed it. */
     public void serveUnfinishedSession(UnfinishedSession session, Runnable onLogin) {
         itchFeed.serveUnfinishedSession(session, onLogin);
+    }
+
+    /** Runs {@code task}, which creates a matcher, on a worker once this publisher has no other second one. */
+    public void executeWithSecondMatcher(Runnable task) {
+        secondMatcherQueue.addTask(task);
     }
 
     @Override
@@ -312,7 +319,7 @@ public final class PublisherNode implements ManagedNode {
             if (interim != null) {
                 selectMatcher();
             }
-            checkpointer.onEntryApplied(entry, interim != null);
+            checkpointer.onEntryApplied(entry, interim != null || secondMatcherQueue.hasTasks());
             loop.getStageLatencies().record(Stage.FEED, loop.getClock().getWallClockNs() - entry.getTimestampNs());
         }
 

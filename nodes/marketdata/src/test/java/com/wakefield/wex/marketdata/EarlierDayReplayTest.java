@@ -10,6 +10,7 @@ import com.wakefield.wex.protocol.control.ReservedCommandIds;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,6 +78,18 @@ class EarlierDayReplayTest {
                 .isEmpty();
         startNextDayPublisher();
         assertWholeSession(logIn("270108P000"), expectedMessages);
+    }
+
+    @Test
+    void shouldStopWaitingForASessionThatTheReplicasLack() {
+        AtomicBoolean hasWaitingLogin = new AtomicBoolean();
+        startNextDayPublisher().serveUnfinishedSession(session, () -> hasWaitingLogin.set(true));
+        assertThat(tryCompleteSession(feed)).isFalse();
+
+        logIn("270108P000");
+        feed.runFor(500);
+
+        assertThat(hasWaitingLogin).isFalse();
     }
 
     private UnfinishedSession findSession() {

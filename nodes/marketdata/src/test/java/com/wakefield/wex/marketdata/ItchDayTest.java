@@ -8,6 +8,7 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.cluster.ClusterDay;
 import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.config.market.MarketCommand;
+import com.wakefield.wex.marketdata.itch.UnfinishedSession;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.ProtocolVersion;
@@ -23,6 +24,7 @@ import java.time.Instant;
 import java.time.LocalTime;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
@@ -120,6 +122,44 @@ class ItchDayTest {
         assertThat(late.getMessages())
                 .isEqualTo(reader.getMessages().stream().skip(100).toList());
         assertThat(late.packets).last().isEqualTo("Z");
+    }
+
+    @Test
+    void shouldNotCallTheSessionOfARepeatedDateReplacedByThatOfTheFirst() {
+        startDay(ProtocolVersion.CURRENT, END_OF_DAY);
+        feed.runFor(100);
+        startLaterDay(4);
+
+        SoupReader late = new SoupReader(feed, PUBLISHER, Service.ITCH, "Litch-1Password  0108ABCDEF%20d".formatted(2));
+        feed.runFor(500);
+
+        assertThat(late.packets).last().asString().startsWith("+the session is of another day");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0108ABCDEF,3", "270108P000,1"})
+    void shouldRebuildThePreviousDayIfItHasOnlyAnEarlierDayOfThatDateOrItsFilesAreDeleted(String name, int dayCount) {
+        startDay(ProtocolVersion.CURRENT, END_OF_DAY);
+        feed.runFor(100);
+        ClusterDay day = feed.cluster.day();
+        ClusterDay previousDay = new ClusterDay(day.clusterId(), day.dayCounter() + dayCount - 1, day.tradingDay());
+        AtomicBoolean isRebuildRequested = new AtomicBoolean();
+        startLaterDay(dayCount)
+                .serveUnfinishedSession(
+                        UnfinishedSession.find(feed.getDisk("empty"), previousDay, 0)
+                                .orElseThrow(),
+                        () -> isRebuildRequested.set(true));
+        if (dayCount == 1) {
+            feed.getDisk(PUBLISHER).delete("itch.log");
+            new SoupReader(feed, PUBLISHER, Service.ITCH, "Litch-1Password  %s%20d".formatted(name, 1));
+            feed.runFor(500);
+            assertThat(isRebuildRequested).isFalse();
+        }
+
+        new SoupReader(feed, PUBLISHER, Service.ITCH, "Litch-1Password  %s%20d".formatted(name, 1));
+        feed.runFor(500);
+
+        assertThat(isRebuildRequested).isTrue();
     }
 
     @Test
@@ -434,6 +474,10 @@ class ItchDayTest {
     }
 
     private void startNextDay() {
+        startLaterDay(1);
+    }
+
+    private PublisherNode startLaterDay(int dayCount) {
         feed.getProcess(PUBLISHER).crash();
         SimulatedProcess process = feed.simulation.startProcess(PUBLISHER);
         ClusterDay day = feed.cluster.day();
@@ -441,9 +485,11 @@ class ItchDayTest {
                 process.getLoop(),
                 process.getHost().getDisk("next-day"),
                 List.of(feed.getDisk(PUBLISHER)),
-                feed.cluster.withDay(new ClusterDay(day.clusterId(), day.dayCounter() + 1, day.tradingDay() + 1)),
+                feed.cluster.withDay(
+                        new ClusterDay(day.clusterId(), day.dayCounter() + dayCount, day.tradingDay() + 1)),
                 feed.getConfig(PUBLISHER));
         process.addExitHook(nextPublisher::close);
+        return nextPublisher;
     }
 
     private void restartFromCheckpoint() {

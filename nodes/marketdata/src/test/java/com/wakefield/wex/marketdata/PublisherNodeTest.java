@@ -15,6 +15,8 @@ import com.wakefield.wex.testsupport.SimulatedDisk;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.disk.ChecksummedFiles;
 import com.wakefield.wex.transport.disk.DiskFile;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -180,6 +182,23 @@ class PublisherNodeTest {
         assertThat(feed.getReplica(0).getSubscriberCount())
                 .as("with the replay for a checkpoint")
                 .isEqualTo(2);
+    }
+
+    @Test
+    void shouldNotRebuildAnEarlierSessionWhileAnInterimMatcherMayNeedThatMemory() {
+        feed.getProcess(PUBLISHER).crash();
+        IntStream.range(0, 3 * Checkpointer.MAX_COPIED_ORDER_COUNT).forEach(this::enterRestingOrder);
+        startWithOneReplica();
+        PublisherNode publisher = (PublisherNode) feed.getNode(PUBLISHER);
+        List<Boolean> readinessAtStarts = new ArrayList<>();
+        feed.getProcess(PUBLISHER).execute(() -> {
+            publisher.startInterimBooks((input, engine) -> {});
+            publisher.executeWithSecondMatcher(() -> readinessAtStarts.add(publisher.isReady()));
+        });
+
+        feed.simulation.runUntil(() -> !readinessAtStarts.isEmpty(), Duration.ofSeconds(60));
+
+        assertThat(readinessAtStarts).containsExactly(true);
     }
 
     @ParameterizedTest

@@ -8,6 +8,17 @@ import java.util.stream.Stream;
 
 /** Finds the directories to which a node has moved its data of earlier trading days. */
 record EarlierDirectories(Disk dataRoot, String nodeName, LostHistories lostHistories) {
+    /** Holds the ITCH session of the previous day, if a publisher has had to rebuild it. */
+    static final String PREVIOUS_DAY_DIRECTORY_NAME = "previous-day";
+
+    /** Returns a publisher's directories, and those in which it may have rebuilt a session. This blocks. */
+    List<Disk> listSessionDirectories() {
+        return listDirectories().stream()
+                .flatMap(directory -> Stream.concat(
+                        Stream.of(directory), directory.findSubdirectory(PREVIOUS_DAY_DIRECTORY_NAME).stream()))
+                .toList();
+    }
+
     /** This blocks. */
     List<Disk> listDirectories() {
         Stream<Disk> fallbackRoot = dataRoot

@@ -26,6 +26,7 @@ public final class EarlierJournalService {
 
     private final EarlierDirectories directories;
     private final String replicaSetName;
+    private final ClusterDay currentDay;
     private final IoScheduler scheduler;
     private final Worker worker;
 
@@ -38,7 +39,9 @@ public final class EarlierJournalService {
     /** Whole entries, or none if no intact one starts at the position. They need not have been saved. */
     public record Entries(String base64) {}
 
-    EarlierJournalService(EventLoop loop, EarlierDirectories directories, String replicaSetName) {
+    EarlierJournalService(
+            EventLoop loop, EarlierDirectories directories, String replicaSetName, ClusterDay currentDay) {
+        this.currentDay = currentDay;
         this.directories = directories;
         this.replicaSetName = replicaSetName;
         this.scheduler = loop.getIoScheduler();
@@ -55,7 +58,14 @@ public final class EarlierJournalService {
         if (request.position() < 0) {
             throw new OperationException("position " + request.position() + " is negative");
         }
-        Disk disk = scheduler.createPacedDisk(findDirectory(new DataIdentity(request.day(), replicaSetName)));
+        Disk directory = findDirectory(new DataIdentity(request.day(), replicaSetName));
+        if (directory == null) {
+            if (!request.day().precedes(currentDay)) {
+                throw new OperationException("this replica has not ended " + request.day());
+            }
+            return new Entries("");
+        }
+        Disk disk = scheduler.createPacedDisk(directory);
         try (SegmentFiles files = new SegmentFiles(disk, LogKind.JOURNAL, LogSizes.DEFAULTS)) {
             RecordBuffer batch = new RecordBuffer(RecordBuffer.BATCH_LENGTH);
             byte[] entries = new byte[batch.load(files, request.position(), Long.MAX_VALUE)];
@@ -64,12 +74,12 @@ public final class EarlierJournalService {
         }
     }
 
-    private Disk findDirectory(DataIdentity identity) {
+    private @Nullable Disk findDirectory(DataIdentity identity) {
         if (lastDirectory == null || !hasIdentity(lastDirectory, identity)) {
             lastDirectory = directories.listDirectories().stream()
                     .filter(directory -> hasIdentity(directory, identity))
                     .findFirst()
-                    .orElseThrow(() -> new OperationException("this replica has no directory of " + identity));
+                    .orElse(null);
         }
         return lastDirectory;
     }

@@ -5,6 +5,7 @@ import static java.util.Comparator.comparingInt;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.cluster.ClusterDay;
 import com.wakefield.wex.marketdata.EarlierDayReplay;
+import com.wakefield.wex.marketdata.PublisherNode;
 import com.wakefield.wex.marketdata.itch.UnfinishedSession;
 import com.wakefield.wex.replication.metadata.IdentityFile;
 import com.wakefield.wex.transport.EventLoop;
@@ -36,38 +37,30 @@ final class EarlierSessionJob {
         this.versionSupplier = versionSupplier;
     }
 
-    /** Returns the session that a worker has begun to complete, if {@code directories} have one. This blocks. */
-    Optional<UnfinishedSession> startIfNeeded(List<Disk> directories, int partition) {
+    /** Returns the session of the last of {@code directories}, if that lacks its end. This blocks. */
+    Optional<UnfinishedSession> findLastSession(List<Disk> directories, int partition) {
         ConfigVersion version = versionSupplier.get();
         // The first two releases stored the end of no session, and their days stay as they are.
         if (version.endedDays().isEmpty()) {
             return Optional.empty();
         }
         ClusterDay currentDay = version.config().day();
-        Optional<UnfinishedSession> session = directories.stream()
+        return directories.stream()
                 .flatMap(disk -> IdentityFile.read(disk).map(identity -> Map.entry(identity.day(), disk)).stream())
                 .filter(entry -> entry.getKey().precedes(currentDay))
                 .max(comparingInt(entry -> entry.getKey().dayCounter()))
                 .filter(entry -> entry.getKey().tradingDay() != currentDay.tradingDay())
                 .flatMap(entry -> findSession(entry.getValue(), entry.getKey(), partition));
-        session.ifPresent(this::startOnce);
-        return session;
     }
 
-    /**
-     * Returns the previous day, if it had {@code partition} and none of {@code directories} is of its date. This
-     * blocks.
-     */
-    Optional<ClusterDay> findMissingDay(List<Disk> directories, int partition) {
+    /** Returns the previous day, if it had {@code partition} and another date. */
+    Optional<ClusterDay> findPreviousDay(int partition) {
         ConfigVersion version = versionSupplier.get();
         ClusterDay currentDay = version.config().day();
         return version.endedDays().stream()
                 .reduce((earlier, later) -> later)
                 .filter(day -> partition < day.partitionCount() && day.tradingDay() != currentDay.tradingDay())
-                .map(day -> new ClusterDay(currentDay.clusterId(), currentDay.dayCounter() - 1, day.tradingDay()))
-                .filter(day -> directories.stream()
-                        .flatMap(disk -> IdentityFile.read(disk).stream())
-                        .noneMatch(identity -> identity.day().tradingDay() == day.tradingDay()));
+                .map(day -> new ClusterDay(currentDay.clusterId(), currentDay.dayCounter() - 1, day.tradingDay()));
     }
 
     /** Returns nothing if {@code disk} has the end of the session. This blocks. */
@@ -75,10 +68,10 @@ final class EarlierSessionJob {
         return UnfinishedSession.find(loop.getIoScheduler().createPacedDisk(disk), day, partition);
     }
 
-    /** Starts a worker that completes {@code session}, unless an earlier call has. */
-    void startOnce(UnfinishedSession session) {
+    /** Makes {@code publisher} complete {@code session} on a worker, unless an earlier call has. */
+    void startOnce(PublisherNode publisher, UnfinishedSession session) {
         if (startedSessions.add(session)) {
-            loop.createWorker("earlier-session").execute(() -> completeSession(session));
+            publisher.executeWithSecondMatcher(() -> completeSession(session));
         }
     }
 

@@ -65,9 +65,6 @@ final class NodeRunner {
     private static final long STOP_TIMEOUT_NS = SECONDS.toNanos(2);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
-    /** Holds the ITCH session of the previous day, in a publisher that lacks that day's directory. */
-    private static final String PREVIOUS_DAY_DIRECTORY_NAME = "previous-day";
-
     private final ClusterConfig startConfig;
     private final NodeConfig nodeConfig;
     private final Optional<ReplicaOptions> recoveredAs;
@@ -248,7 +245,11 @@ final class NodeRunner {
                     JournalState.QUERY, (operator, request) -> JournalState.describeReplica(replicated.getReplica()));
         }
         if (nodeConfig.kind() == NodeKind.REPLICA) {
-            new EarlierJournalService(loop, createEarlierDirectories(), startConfig.getReplicaSetName(nodeConfig))
+            new EarlierJournalService(
+                            loop,
+                            createEarlierDirectories(),
+                            startConfig.getReplicaSetName(nodeConfig),
+                            startConfig.day())
                     .registerOperation(registry);
         }
     }
@@ -305,29 +306,29 @@ final class NodeRunner {
     }
 
     private PublisherNode createPublisher(Disk disk) {
-        List<Disk> directories = createEarlierDirectories().listDirectories().stream()
+        List<Disk> directories = createEarlierDirectories().listSessionDirectories().stream()
                 .map(fence::guardDisk)
                 .toList();
-        Optional<ClusterDay> missingDay = earlierSessionJob.findMissingDay(directories, nodeConfig.partition());
-        Optional<Disk> missingDayDisk =
-                missingDay.map(day -> fence.guardDisk(new FileSystemDisk(dataDirectory, PageCache.loadControl())
-                        .openSubdirectory(PREVIOUS_DAY_DIRECTORY_NAME)));
+        Optional<ClusterDay> previousDay = earlierSessionJob.findPreviousDay(nodeConfig.partition());
+        Optional<Disk> previousDayDisk =
+                previousDay.map(day -> openDisk(dataDirectory.resolve(EarlierDirectories.PREVIOUS_DAY_DIRECTORY_NAME)));
         PublisherNode publisher = new PublisherNode(
                 loop,
                 disk,
-                Stream.concat(directories.stream(), missingDayDisk.stream()).toList(),
+                Stream.concat(directories.stream(), previousDayDisk.stream()).toList(),
                 startConfig,
                 nodeConfig);
         publisher.setDeferredItchLength(MemoryPlan.computeDeferredBytes(startConfig.settings()));
         publisher.startInterimBooks(PartitionState::readMatcher);
-        earlierSessionJob
-                .startIfNeeded(directories, nodeConfig.partition())
-                .ifPresent(session -> publisher.serveUnfinishedSession(session, () -> {}));
-        missingDayDisk
+        earlierSessionJob.findLastSession(directories, nodeConfig.partition()).ifPresent(session -> {
+            publisher.serveUnfinishedSession(session, () -> {});
+            earlierSessionJob.startOnce(publisher, session);
+        });
+        previousDayDisk
                 .flatMap(dayDisk ->
-                        earlierSessionJob.findSession(dayDisk, missingDay.orElseThrow(), nodeConfig.partition()))
-                .ifPresent(session ->
-                        publisher.serveUnfinishedSession(session, () -> earlierSessionJob.startOnce(session)));
+                        earlierSessionJob.findSession(dayDisk, previousDay.orElseThrow(), nodeConfig.partition()))
+                .ifPresent(session -> publisher.serveUnfinishedSession(
+                        session, () -> earlierSessionJob.startOnce(publisher, session)));
         return publisher;
     }
 

@@ -1,11 +1,15 @@
 package com.wakefield.wex.marketdata.itch;
 
+import static java.util.Objects.requireNonNull;
+
+import com.wakefield.wex.client.itch.SessionRefusal;
 import com.wakefield.wex.transport.Worker;
 import com.wakefield.wex.transport.disk.Disk;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -13,15 +17,24 @@ import org.jspecify.annotations.Nullable;
 final class EarlierSessions {
     private final ItchBlocks currentFormat;
     private final Worker worker;
+    private final Supplier<String> currentName;
     private final Supplier<String> currentTradesName;
-    private final List<EndedSession> endedSessions = new ArrayList<>();
-    private final List<PendingSession> pendingSessions = new ArrayList<>();
 
-    private record PendingSession(ItchBlocks format, Supplier<@Nullable EndedSession> source) {}
+    /** The ended sessions come first, and so have precedence over a rebuild of the same day. */
+    private final List<StoredDay> days = new ArrayList<>();
 
-    EarlierSessions(ItchBlocks currentFormat, Worker worker, Supplier<String> currentTradesName) {
+    /** {@code source} returns null while the session is being completed. */
+    private record StoredDay(
+            ItchBlocks format,
+            Optional<EndedSession> endedSession,
+            Supplier<@Nullable EndedSession> source,
+            BooleanSupplier isAbandoned) {}
+
+    EarlierSessions(
+            ItchBlocks currentFormat, Worker worker, Supplier<String> currentName, Supplier<String> currentTradesName) {
         this.currentFormat = currentFormat;
         this.worker = worker;
+        this.currentName = currentName;
         this.currentTradesName = currentTradesName;
     }
 
@@ -30,39 +43,70 @@ final class EarlierSessions {
         directories.stream()
                 .flatMap(directory -> EndedSession.readFile(directory).stream())
                 .filter(session -> session.precedes(currentFormat))
-                .forEach(endedSessions::add);
+                .forEach(session ->
+                        days.add(new StoredDay(session.format(), Optional.of(session), () -> session, () -> false)));
     }
 
     void addUnfinishedSession(UnfinishedSession session, Runnable onLogin) {
-        pendingSessions.add(new PendingSession(session.getFormat(), () -> {
+        Supplier<@Nullable EndedSession> source = () -> {
             onLogin.run();
             return session.getEndedSession();
-        }));
+        };
+        days.add(new StoredDay(session.getFormat(), Optional.empty(), source, session::isAbandoned));
     }
 
     /** Returns null unless {@code name} is of a stored day. A known name has precedence, since dates can repeat. */
     SoupServer.@Nullable CursorFactory findCursorFactory(String name) {
-        return endedSessions.stream()
-                .filter(session -> session.hasName(name))
+        days.removeIf(day -> day.isAbandoned().getAsBoolean());
+        return days.stream()
+                .filter(day -> day.endedSession()
+                        .filter(session -> session.hasName(name))
+                        .isPresent())
                 .findFirst()
-                .map(session -> createLogin(() -> session))
-                .or(() -> SessionNames.hasDate(name, currentFormat) ? Optional.empty() : findLoginByDate(name))
+                .or(() -> SessionNames.hasDate(name, currentFormat) ? Optional.empty() : findLastDayOfDate(name))
+                .map(Login::new)
                 .orElse(null);
     }
 
-    private Optional<EndedSessionLogin> findLoginByDate(String name) {
-        return pendingSessions.stream()
-                .filter(session -> SessionNames.hasDate(name, session.format()))
-                .findFirst()
-                .map(session -> createLogin(session.source()))
-                .or(() -> endedSessions.stream()
-                        .filter(session -> SessionNames.hasDate(name, session.format()))
-                        .max(Comparator.comparingInt(
-                                session -> session.format().day().dayCounter()))
-                        .map(session -> createLogin(() -> session)));
+    private Optional<StoredDay> findLastDayOfDate(String name) {
+        return days.stream()
+                .filter(day -> SessionNames.hasDate(name, day.format()))
+                .sorted(Comparator.comparingInt(day -> -day.format().day().dayCounter()))
+                .findFirst();
     }
 
-    private EndedSessionLogin createLogin(Supplier<@Nullable EndedSession> source) {
-        return new EndedSessionLogin(source, worker, currentTradesName);
+    private final class Login implements SoupServer.CursorFactory {
+        private final StoredDay day;
+        /** Set only by {@link #findRefusal}, because another thread can complete the session after that check. */
+        private @Nullable EndedSession session;
+
+        Login(StoredDay day) {
+            this.day = day;
+        }
+
+        @Override
+        public @Nullable String findRefusal(String requestedName, long requestedSequence) {
+            session = day.source().get();
+            if (session == null || session.canResume(requestedName, requestedSequence)) {
+                return null;
+            }
+            boolean isTrades = requestedName.startsWith(TradeChannel.NAME_PREFIX);
+            String lastName = isTrades ? TradeChannel.formatName(session.name()) : session.name();
+            boolean isReplaced = !lastName.equals(requestedName)
+                    && (session.hasName(requestedName) || session.isLastOfItsDate(currentFormat));
+            return isReplaced
+                    ? SessionRefusal.REPLACED.formatCause(lastName)
+                    : SessionRefusal.OTHER_DAY.formatCause((isTrades ? currentTradesName : currentName).get());
+        }
+
+        @Override
+        public @Nullable PacketCursor tryOpenCursor(long requestedSequence) {
+            return session == null ? null : session.tryOpenCursor(worker, requestedSequence, () -> days.remove(day));
+        }
+
+        @Override
+        public String resolveName(String requestedName) {
+            return requireNonNull(session).name();
+        }
     }
 }

@@ -9,6 +9,7 @@ import java.io.DataInput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.Map;
 import java.util.Optional;
 import org.agrona.CloseHelper;
@@ -20,9 +21,16 @@ import org.slf4j.LoggerFactory;
  * The complete ITCH log of an earlier trading day. A reader whose publisher failed during the change of day has no
  * other source of that day's last messages.
  *
+ * @param mayBeRepeated whether the day had no orders, so that a later day can have its date
  * @param resumeLimits by the session's earlier names, the highest sequence number that a login may request
  */
-record EndedSession(Disk disk, ItchBlocks format, String name, ItchLog.Position end, Map<String, Long> resumeLimits) {
+record EndedSession(
+        Disk disk,
+        ItchBlocks format,
+        String name,
+        ItchLog.Position end,
+        boolean mayBeRepeated,
+        Map<String, Long> resumeLimits) {
     private static final String FILE_NAME = DataDirectory.ITCH_END_FILE_NAME;
     private static final int FORMAT_VERSION = 2;
     private static final ByteBuffer NO_PACKETS = ByteBuffer.allocate(0);
@@ -50,6 +58,7 @@ record EndedSession(Disk disk, ItchBlocks format, String name, ItchLog.Position 
             output.writeInt(format.partition());
             output.writeUTF(name);
             end.write(output);
+            output.writeBoolean(mayBeRepeated);
             SessionNames.writeResumeLimits(output, resumeLimits);
         });
         disk.syncDirectory();
@@ -62,6 +71,11 @@ record EndedSession(Disk disk, ItchBlocks format, String name, ItchLog.Position 
                 && format.day().tradingDay() != next.day().tradingDay();
     }
 
+    /** Returns whether every other name of this session's date is known to be void on the day of {@code current}. */
+    boolean isLastOfItsDate(ItchBlocks current) {
+        return !mayBeRepeated || format.day().dayCounter() + 1 == current.day().dayCounter();
+    }
+
     boolean hasName(String requestedName) {
         return name.equals(requestedName)
                 || TradeChannel.formatName(name).equals(requestedName)
@@ -72,11 +86,14 @@ record EndedSession(Disk disk, ItchBlocks format, String name, ItchLog.Position 
         return name.equals(requestedName) || requestedSequence <= resumeLimits.getOrDefault(requestedName, -1L);
     }
 
-    /** Returns null if {@code requestedSequence} is past the end. {@code worker} reads the file. */
+    /**
+     * Returns null if {@code requestedSequence} is past the end. {@code worker} reads the file, and {@code onDeleted}
+     * runs on the event loop if that no longer exists.
+     */
     @Nullable
-    PacketCursor tryOpenCursor(Worker worker, long requestedSequence) {
+    PacketCursor tryOpenCursor(Worker worker, long requestedSequence, Runnable onDeleted) {
         long sequence = requestedSequence == 0 ? end.nextSequence() : requestedSequence;
-        return sequence > end.nextSequence() ? null : new Cursor(worker, sequence);
+        return sequence > end.nextSequence() ? null : new Cursor(worker, sequence, onDeleted);
     }
 
     private static EndedSession read(Disk disk, DataInput input) throws IOException {
@@ -90,12 +107,14 @@ record EndedSession(Disk disk, ItchBlocks format, String name, ItchLog.Position 
                 new ItchBlocks(day, input.readInt()),
                 input.readUTF(),
                 ItchLog.Position.read(input),
+                version > 1 && input.readBoolean(),
                 version == 1 ? Map.of() : SessionNames.readResumeLimits(input));
     }
 
     private final class Cursor implements PacketCursor {
         private final Worker worker;
         private final long firstSequence;
+        private final Runnable onDeleted;
         private ItchFileReader.Chunk chunk;
         private ByteBuffer loadedPackets = NO_PACKETS;
         private boolean isLoading;
@@ -105,8 +124,9 @@ record EndedSession(Disk disk, ItchBlocks format, String name, ItchLog.Position 
         private @Nullable ItchFile file;
         private @Nullable ItchFileReader fileReader;
 
-        Cursor(Worker worker, long firstSequence) {
+        Cursor(Worker worker, long firstSequence, Runnable onDeleted) {
             this.worker = worker;
+            this.onDeleted = onDeleted;
             this.firstSequence = firstSequence;
             this.chunk = new ItchFileReader.Chunk(NO_PACKETS, 0, firstSequence);
         }
@@ -147,7 +167,14 @@ record EndedSession(Disk disk, ItchBlocks format, String name, ItchLog.Position 
         private void startLoading() {
             isLoading = true;
             ItchFileReader.Chunk previous = chunk;
-            worker.submit(() -> loadChunk(previous), this::onChunkLoaded, failure -> hasFailed = true);
+            worker.submit(() -> loadChunk(previous), this::onChunkLoaded, this::onLoadFailure);
+        }
+
+        private void onLoadFailure(RuntimeException failure) {
+            hasFailed = true;
+            if (failure.getCause() instanceof NoSuchFileException) {
+                onDeleted.run();
+            }
         }
 
         private ItchFileReader.Chunk loadChunk(ItchFileReader.Chunk previous) {

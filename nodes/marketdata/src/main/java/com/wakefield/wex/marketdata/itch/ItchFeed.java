@@ -96,7 +96,7 @@ public final class ItchFeed implements AutoCloseable {
                 encoder,
                 session::getName,
                 () -> current);
-        earlierSessions = new EarlierSessions(format, log.getReadWorker(), trades::getName);
+        earlierSessions = new EarlierSessions(format, log.getReadWorker(), session::getName, trades::getName);
         itchServer.addOtherSession(earlierSessions::findCursorFactory);
         itchServer.addOtherSession(trades::findCursorFactory);
         loop.addAgent(itchServer);
@@ -225,6 +225,7 @@ public final class ItchFeed implements AutoCloseable {
                                             format,
                                             itchServer.getCurrentSession().getName(),
                                             end,
+                                            !engine.hasUsedOrderIds(),
                                             sessionNames.copyResumeLimits())::writeFile,
                                     () -> isEndRecorded = true));
         }

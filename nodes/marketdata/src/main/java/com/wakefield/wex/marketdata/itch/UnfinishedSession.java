@@ -16,6 +16,7 @@ public final class UnfinishedSession {
     private final Disk disk;
     private final ItchBlocks format;
     private volatile @Nullable EndedSession endedSession;
+    private volatile boolean isAbandoned;
 
     private UnfinishedSession(Disk disk, ItchBlocks format) {
         this.disk = disk;
@@ -50,6 +51,15 @@ public final class UnfinishedSession {
     /** Discards the log after {@code start}, which must correspond to the state of {@code engine}. This blocks. */
     public Appender openAppender(MatchingEngine engine, ItchCheckpoint start) {
         return new Appender(engine, start);
+    }
+
+    /** Notes that the replicas lack a part of the day, so that logins stop waiting. Any thread may call this. */
+    public void markAbandoned() {
+        isAbandoned = true;
+    }
+
+    boolean isAbandoned() {
+        return isAbandoned;
     }
 
     /** Returns null until an {@link Appender} has stored the end. Any thread may call this. */
@@ -97,7 +107,8 @@ public final class UnfinishedSession {
             }
             file.sync();
             String name = sessionNames.formatName(format, engine.getRecoveryNumber());
-            EndedSession session = new EndedSession(disk, format, name, writtenEnd, sessionNames.copyResumeLimits());
+            EndedSession session = new EndedSession(
+                    disk, format, name, writtenEnd, !engine.hasUsedOrderIds(), sessionNames.copyResumeLimits());
             session.writeFile();
             endedSession = session;
         }

@@ -137,8 +137,8 @@ class ItchLogTest implements ItchFeed.StorageListener {
             readStoredBlocks(end.blockCount()).forEach(block -> file.write(ByteBuffer.wrap(block), file.getSize()));
         }
 
-        PacketCursor cursor = new EndedSession(earlierDisk, FORMAT, "270108P000", end, Map.of())
-                .tryOpenCursor(log.getReadWorker(), 700);
+        PacketCursor cursor = new EndedSession(earlierDisk, FORMAT, "270108P000", end, false, Map.of())
+                .tryOpenCursor(log.getReadWorker(), 700, () -> {});
 
         assertThat(readPackets(cursor, 700, 100)).isEqualTo(end.nextSequence());
         assertThat(disk.getUsedBytes()).isLessThan(earlierDisk.getUsedBytes() / 2);
