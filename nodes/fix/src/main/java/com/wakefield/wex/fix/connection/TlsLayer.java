@@ -25,13 +25,13 @@ final class TlsLayer {
     private final ByteConnection connection;
     private final Consumer<ByteBuffer> output;
     private final ByteConnection.Handler handler;
+    private final SslHandler sslHandler;
     private final EmbeddedChannel channel;
     private final ByteBuffer decryptedInput;
     private final ByteBuf unencryptedOutput = Unpooled.buffer(0);
     /** The channel is not thread-safe, so the event loop leaves it alone while this is set. */
     private boolean taskRunning;
 
-    private boolean hasDecrypted;
     private volatile boolean closed;
 
     /**
@@ -51,7 +51,7 @@ final class TlsLayer {
         this.output = output;
         this.handler = handler;
         this.decryptedInput = ByteBuffer.allocate(inputCapacity);
-        SslHandler sslHandler = new SslHandler(new ServerSslEngine(tls.context(), loop::getNowNs), this::startTask);
+        this.sslHandler = new SslHandler(new ServerSslEngine(tls.context(), loop::getNowNs), this::startTask);
         // The timeout for the Logon covers the handshake.
         sslHandler.setHandshakeTimeoutMillis(0);
         this.channel = new EmbeddedChannel(sslHandler);
@@ -88,7 +88,6 @@ final class TlsLayer {
         moveRecords();
         connection.flush();
         while (!closed && channel.inboundMessages().poll() instanceof ByteBuf bytes) {
-            hasDecrypted = true;
             while (bytes.isReadable() && !closed) {
                 int length = Math.min(bytes.readableBytes(), decryptedInput.remaining());
                 handler.onInput(
@@ -110,8 +109,8 @@ final class TlsLayer {
     }
 
     private void startTask(Runnable task) {
-        if (hasDecrypted) {
-            // A renegotiation, during which no report could be sent.
+        if (sslHandler.handshakeFuture().isDone()) {
+            // A renegotiation, during which no report could be sent, and the session could enable reads.
             connection.close();
             return;
         }

@@ -36,6 +36,17 @@ final class FuzzTlsClient {
         sendRecords();
     }
 
+    /** Sends {@code bytes} and the ClientHello of a renegotiation in one segment, and reads nothing. */
+    void sendAndRenegotiate(byte[] bytes) throws SSLException {
+        channel.writeOutbound(Unpooled.wrappedBuffer(bytes));
+        channel.pipeline().get(SslHandler.class).engine().beginHandshake();
+        channel.writeOutbound(Unpooled.EMPTY_BUFFER);
+        ByteBuf records = Unpooled.wrappedBuffer(channel.outboundMessages().toArray(new ByteBuf[0]));
+        channel.outboundMessages().clear();
+        socket.send(ByteBufUtil.getBytes(records));
+        records.release();
+    }
+
     boolean hasReceived(String expected) {
         exchangeBytes();
         return text.indexOf(expected) >= 0;
