@@ -4,18 +4,24 @@ Status: fixed.
 
 **Found by.** A review of the documented limits against the requirements.
 
-**Symptom.** The request got ReasonCode 106, although cancels are never refused.
+**Symptom.** The request got ReasonCode 106, although cancels are never refused. After the first fix, its orders could trade until their own cancels were sequenced, about 1,000 per round trip.
 
-**Cause.** Partitions have no mass cancel of one side.
+**Cause.** Partitions had no mass cancel of one side.
 
-**Fix.** The shard cancels each covered order, unanswered ones included, and reports when all have closed. An order belongs to the first
-such request, so repeats add no work. Bug 282 bounds the work of one input.
+**Fix.** At first the shard canceled each covered order (see bug 282). It now forwards one native mass cancel with a side mask, which takes effect when it is sequenced, like any other.
+A step must not visit the orders that it leaves, so the matcher keeps a FIX session's orders in one list per symbol and side. These designs were compared by reading, and only the last was built:
 
-**Test.** `SideMassCancelTest`.
+| Design | Drawback |
+|---|---|
+| Skip the other sides in the session's list | Each request reads all of the session's orders, and the queue of unfinished ones loses its bound |
+| The matcher only keeps covered orders from trading, and the shard still cancels them | They stay in the book for as long as the shard is down |
+| Lists by side for all sessions | Four times the headers on the native order path |
+| A second set of lists for FIX sessions | Up to 112 more bytes per order in the memory plan |
+| **Lists by side instead of one, for FIX sessions** | They are sparse, so each lookup reads a trie |
 
-**Cost.** One native cancel per order. So a covered order can trade until its own cancel is sequenced, though never after the
-OrderMassCancelReport, nor with a later order of its session.
+A journal that an earlier release began keeps the first fix for that day. Before 0.4.0, a short sale reached its partition without its mark.
 
-That breaks no released promise. "A covered order never trades" in the matching rules is about the orders that a native mass cancel covers,
-from its position in a partition's journal. The FIX guide of fbfc45e says of a Side only that it is refused, and then all those orders kept
-trading. A Side in the matcher was not built: it knows no short sales, and bounded steps would need an order list per session, symbol and side.
+**Test.** `SideMassCancelTest.shouldKeepEveryCoveredOrderFromTradingOnceTheFirstIsCanceled` and `SideMaskMassCancelTest`. `ReferenceEquivalenceTest` draws side masks too. `UpgradedDaySideMassCancelTest` covers the first fix.
+
+**Cost.** The matcher's trie lookup for each FIX order that rests or closes, which was not timed; the shard saves a table lookup for it. Native sessions keep their dense lists.
+Two mass cancels with a Side are answered in order only within a partition, as those without.

@@ -12,7 +12,7 @@ Status: fixed.
 one per list, so a partition that is down holds back only its own. Each order that closes sends the next. A later order would overtake the
 unsent cancels of its symbol, so it gets busy.
 
-**Test.** `SideMassCancelTest.shouldLimitTheUnansweredCancelsWithoutWaitingForAnotherPartition` and `shouldNotLetALaterOrderTradeWithACoveredOne`.
+**Test.** `UpgradedDaySideMassCancelTest.shouldLimitTheUnansweredCancelsWithoutWaitingForAnotherPartition` and `shouldNotLetALaterOrderTradeWithACoveredOne`.
 `RandomFaultsTest` now sends such mass cancels too.
 
 **Cost.** 24 bytes and a table lookup per order. While a partition that is down holds the window, a list sends one cancel per round trip.

@@ -83,6 +83,8 @@
     <field name="maxOrderQuantity" id="3" type="int32" description="0 for no limit."/>
     <field name="session" id="4" type="int32"/>
     <field name="selfTradePrevention" id="5" type="SelfTradePrevention" description="For orders that choose none."/>
+    <field name="cancelsBySide" id="6" type="BooleanType" sinceVersion="5"
+      description="The session may send mass cancels with a side mask. This changes no report."/>
   </sbe:message>
 
   <sbe:message name="MarketHoursInput" id="38" description="Opens the market, or closes it and expires all orders.">

@@ -111,10 +111,8 @@ final class InvariantValidator {
 
     private long validateSession(Session session) {
         long orderCount = 0;
-        for (int listingIndex = session.findNextListingIndex(0);
-                listingIndex != Session.NO_LISTING_INDEX;
-                listingIndex = session.findNextListingIndex(listingIndex + 1)) {
-            orderCount += validateOrderList(session, listingIndex);
+        for (int listKey = session.findNextListKey(0); listKey != Session.NO_LIST; listKey = session.findNextListKey(listKey + 1)) {
+            orderCount += validateOrderList(session, listKey);
         }
         requireEqual("a session's open order count", session.openOrderCount, orderCount);
         for (MassCancel massCancel : session.massCancels) {
@@ -128,15 +126,15 @@ final class InvariantValidator {
         return orderCount;
     }
 
-    private int validateOrderList(Session session, int listingIndex) {
-        int orderCount = validateLinks(session.getOrderList(listingIndex), Order.SESSION_LINKS_OFFSET);
+    private int validateOrderList(Session session, int listKey) {
+        int orderCount = validateLinks(session.getOrderList(listKey), Order.SESSION_LINKS_OFFSET);
         long previousFirstOrderId = 0;
-        for (int handle = session.getOldestOrder(listingIndex);
+        for (int handle = session.getOldestOrder(listKey);
                 handle != NULL;
                 handle = getNext(handle, Order.SESSION_LINKS_OFFSET)) {
             long order = state.orders.getAddress(handle);
             long firstOrderId = Order.getFirstOrderId(order);
-            requireEqual("the listing index of a list's order", Order.getListingIndex(order), listingIndex);
+            requireEqual("the list key of a list's order", session.getListKey(order), listKey);
             requireEqual("the indexed handle of an order", state.orderIndex.find(session.id, firstOrderId), handle);
             require(firstOrderId > previousFirstOrderId, "a session's list ascends by first order ID");
             require(

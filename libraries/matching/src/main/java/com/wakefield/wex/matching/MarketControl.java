@@ -252,6 +252,9 @@ final class MarketControl {
         long previousMemberId = session.memberId;
         session.rules = SessionRules.decode(input);
         state.updateRestrictions(session);
+        if (Booleans.decode(input.cancelsBySide())) {
+            state.splitListsBySide(session);
+        }
         if (session.memberId != previousMemberId) {
             cancelBlockedOrders(List.of(session));
         }

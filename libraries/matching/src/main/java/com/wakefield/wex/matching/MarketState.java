@@ -283,17 +283,38 @@ public final class MarketState implements AutoCloseable {
 
     /** Returns the first IDs of the open orders of {@code session}. */
     long[] listFirstOrderIds(Session session) {
-        long[] ids = new long[session.openOrderCount];
+        return Arrays.stream(listHandles(session))
+                .mapToLong(handle -> Order.getFirstOrderId(orders.getAddress(handle)))
+                .toArray();
+    }
+
+    /** Returns the open orders of {@code session}, by list and then by first ID. */
+    private int[] listHandles(Session session) {
+        int[] handles = new int[session.openOrderCount];
         int count = 0;
-        for (int listingIndex = 0; count < ids.length; listingIndex++) {
-            listingIndex = session.findNextListingIndex(listingIndex);
-            for (int handle = session.getOldestOrder(listingIndex); handle != RecordPool.NULL; ) {
-                long order = orders.getAddress(handle);
-                ids[count++] = Order.getFirstOrderId(order);
-                handle = OrderList.getNext(order, Order.SESSION_LINKS_OFFSET);
+        for (int listKey = 0; count < handles.length; listKey++) {
+            listKey = session.findNextListKey(listKey);
+            for (int handle = session.getOldestOrder(listKey); handle != RecordPool.NULL; ) {
+                handles[count++] = handle;
+                handle = OrderList.getNext(orders.getAddress(handle), Order.SESSION_LINKS_OFFSET);
             }
         }
-        return ids;
+        return handles;
+    }
+
+    /** Gives {@code session} a list for each side. This visits all its orders, so its rules request it in advance. */
+    public void splitListsBySide(Session session) {
+        if (session.hasSideLists()) {
+            return;
+        }
+        int[] handles = listHandles(session);
+        for (int handle : handles) {
+            removeFromList(session, orders.getAddress(handle));
+        }
+        session.enableSideLists();
+        for (int handle : handles) {
+            appendToList(session, handle, orders.getAddress(handle));
+        }
     }
 
     /** Call this after reading a snapshot. */
@@ -364,20 +385,33 @@ public final class MarketState implements AutoCloseable {
 
     /** Makes an order reachable by cancels. Its first order ID must be the session's highest in that symbol. */
     public void registerOrder(Session session, long bucket, int handle, long order) {
-        int listingIndex = Order.getListingIndex(order);
-        long header = session.hasDenseList(listingIndex)
-                ? session.getDenseList(listingIndex)
-                : findOrAddOrderList(session, listingIndex);
-        OrderList.append(orders, header, Order.SESSION_LINKS_OFFSET, handle, order);
+        appendToList(session, handle, order);
         orderIndex.add(bucket, handle, order);
         session.openOrderCount++;
     }
 
-    private long findOrAddOrderList(Session session, int listingIndex) {
-        remainingDenseListBytes -= session.growDenseLists(memory, books.size(), remainingDenseListBytes);
-        return session.hasDenseList(listingIndex)
+    private void appendToList(Session session, int handle, long order) {
+        int listingIndex = Order.getListingIndex(order);
+        long header = session.hasDenseList(listingIndex)
                 ? session.getDenseList(listingIndex)
-                : session.sparseLists.findOrAddList(listingIndex);
+                : findOrAddOrderList(session, session.getListKey(order));
+        OrderList.append(orders, header, Order.SESSION_LINKS_OFFSET, handle, order);
+    }
+
+    private void removeFromList(Session session, long order) {
+        int listingIndex = Order.getListingIndex(order);
+        if (session.hasDenseList(listingIndex)) {
+            OrderList.remove(orders, session.getDenseList(listingIndex), Order.SESSION_LINKS_OFFSET, order);
+        } else {
+            session.sparseLists.removeOrder(orders, session.getListKey(order), order);
+        }
+    }
+
+    private long findOrAddOrderList(Session session, int listKey) {
+        remainingDenseListBytes -= session.growDenseLists(memory, books.size(), remainingDenseListBytes);
+        return session.hasDenseList(listKey)
+                ? session.getDenseList(listKey)
+                : session.sparseLists.findOrAddList(listKey);
     }
 
     /** Reverses {@link #registerOrder} and frees the record, if the order has no open shares. */
@@ -385,12 +419,7 @@ public final class MarketState implements AutoCloseable {
         if (Order.getOpenQuantity(order) > 0) {
             return;
         }
-        int listingIndex = Order.getListingIndex(order);
-        if (session.hasDenseList(listingIndex)) {
-            OrderList.remove(orders, session.getDenseList(listingIndex), Order.SESSION_LINKS_OFFSET, order);
-        } else {
-            session.sparseLists.removeOrder(orders, order);
-        }
+        removeFromList(session, order);
         orderIndex.remove(bucket, handle, order);
         session.latestIds.compactIfDue(--session.openOrderCount);
         freeOrder(handle, order);

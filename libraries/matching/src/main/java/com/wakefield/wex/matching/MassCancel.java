@@ -1,5 +1,6 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.protocol.SideMasks;
 import com.wakefield.wex.matching.book.Order;
 import com.wakefield.wex.protocol.codec.Reason;
 import java.io.DataInput;
@@ -13,6 +14,9 @@ public final class MassCancel {
 
     /** Covers the orders whose first ID is at most this. */
     long maxFirstOrderId;
+
+    /** See {@link SideMasks}. Any other than all sides needs {@link Session#hasSideLists}. */
+    int sideMask = SideMasks.ALL;
 
     int session;
     long requestId;
@@ -44,9 +48,10 @@ public final class MassCancel {
         output.writeInt(endListingIndex);
         output.writeByte(reason.value());
         output.writeLong(maxFirstOrderId);
+        output.writeByte(sideMask);
     }
 
-    public static MassCancel read(DataInput input) throws IOException {
+    public static MassCancel read(DataInput input, boolean hasSideMask) throws IOException {
         MassCancel massCancel = new MassCancel();
         massCancel.session = input.readInt();
         massCancel.requestId = input.readLong();
@@ -58,6 +63,7 @@ public final class MassCancel {
         massCancel.endListingIndex = input.readInt();
         massCancel.reason = Reason.get(input.readByte());
         massCancel.maxFirstOrderId = input.readLong();
+        massCancel.sideMask = hasSideMask ? input.readByte() : SideMasks.ALL;
         return massCancel;
     }
 }

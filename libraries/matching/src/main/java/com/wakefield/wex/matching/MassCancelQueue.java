@@ -1,5 +1,8 @@
 package com.wakefield.wex.matching;
 
+import java.util.stream.IntStream;
+import com.wakefield.wex.matching.book.OrderExtensions;
+import com.wakefield.wex.protocol.SideMasks;
 import com.wakefield.wex.matching.book.Order;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.control.PartitionRules;
@@ -18,7 +21,7 @@ public final class MassCancelQueue implements Iterable<MassCancel> {
     private final Queue<MassCancel> massCancels = new ArrayDeque<>();
 
     /**
-     * By listing index or {@link #ALL_SYMBOLS}, then by {@code maxFirstOrderId}: the mass cancels that cover higher IDs
+     * By {@link #getScopeKey}, then by {@code maxFirstOrderId}: the mass cancels that cover higher IDs
      * than all older ones of their scope.
      */
     private final Int2ObjectHashMap<NavigableMap<Long, MassCancel>> massCancelsByScope = new Int2ObjectHashMap<>();
@@ -36,19 +39,23 @@ public final class MassCancelQueue implements Iterable<MassCancel> {
     void add(MassCancel massCancel) {
         massCancels.add(massCancel);
         massCancel.queueOrdinal = ++addedCount;
+        for (int scopeKey : listScopeKeys(massCancel)) {
         NavigableMap<Long, MassCancel> scope =
-                massCancelsByScope.computeIfAbsent(getScope(massCancel), unused -> new TreeMap<>());
+                massCancelsByScope.computeIfAbsent(scopeKey, unused -> new TreeMap<>());
         if (scope.isEmpty() || massCancel.maxFirstOrderId > scope.lastKey()) {
             scope.put(massCancel.maxFirstOrderId, massCancel);
+        }
         }
     }
 
     /** Removes the oldest once it has finished. A narrower one of the same scope then covers no order either. */
     void removeOldest() {
         MassCancel oldest = massCancels.remove();
-        NavigableMap<Long, MassCancel> scope = massCancelsByScope.get(getScope(oldest));
+        for (int scopeKey : listScopeKeys(oldest)) {
+        NavigableMap<Long, MassCancel> scope = massCancelsByScope.get(scopeKey);
         if (scope != null && scope.remove(oldest.maxFirstOrderId, oldest) && scope.isEmpty()) {
-            massCancelsByScope.remove(getScope(oldest));
+            massCancelsByScope.remove(scopeKey);
+}
         }
     }
 
@@ -70,8 +77,8 @@ public final class MassCancelQueue implements Iterable<MassCancel> {
         return massCancels.iterator();
     }
 
-    private @Nullable MassCancel findCoveringInScope(long order, int scopeKey, PartitionRules rules) {
-        NavigableMap<Long, MassCancel> scope = massCancelsByScope.get(scopeKey);
+    private @Nullable MassCancel findCoveringInScope(long order, int listingIndex, PartitionRules rules) {
+        NavigableMap<Long, MassCancel> scope = massCancelsByScope.get(getScopeKey(listingIndex, OrderExtensions.getSideIndex(order)));
         if (scope == null || scope.lastKey() < Order.getFirstOrderId(order)) {
             return null;
         }
@@ -79,7 +86,16 @@ public final class MassCancelQueue implements Iterable<MassCancel> {
                 rules.hasOrderedMassCancels() ? scope.ceilingKey(Order.getFirstOrderId(order)) : scope.lastKey());
     }
 
-    private static int getScope(MassCancel massCancel) {
-        return massCancel.symbol == Symbols.ALL ? ALL_SYMBOLS : massCancel.endListingIndex - 1;
+    private static int[] listScopeKeys(MassCancel massCancel) {
+        int listingIndex = massCancel.symbol == Symbols.ALL ? ALL_SYMBOLS : massCancel.endListingIndex - 1;
+        return IntStream.range(0, SideMasks.SIDE_COUNT)
+                .filter(sideIndex -> SideMasks.containsSide(massCancel.sideMask, sideIndex))
+                .map(sideIndex -> getScopeKey(listingIndex, sideIndex))
+                .toArray();
+    }
+
+    /** {@code listingIndex} may be {@link #ALL_SYMBOLS}. */
+    private static int getScopeKey(int listingIndex, int sideIndex) {
+        return listingIndex * SideMasks.SIDE_COUNT + sideIndex;
     }
 }

@@ -1,5 +1,6 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.protocol.SideMasks;
 import com.wakefield.wex.matching.auction.AuctionRunner;
 import com.wakefield.wex.matching.book.RecordPool;
 import com.wakefield.wex.protocol.MarketRules;
@@ -36,6 +37,10 @@ public final class MassCanceler {
         spare.orderId = request.orderId;
         spare.maxFirstOrderId = getMaxCoveredOrderId(session, request);
         spare.symbol = request.symbol;
+        spare.sideMask = state.rules.hasSideMasks() ? SideMasks.decodeFlags(request.flags) : SideMasks.ALL;
+        if (spare.sideMask != SideMasks.ALL) {
+            state.splitListsBySide(session);
+        }
         spare.canceledCount = 0;
         spare.nextListingIndex = request.isListed() ? request.listingIndex : 0;
         spare.endListingIndex = request.isListed() ? request.listingIndex + 1 : state.books.size();
@@ -145,9 +150,9 @@ public final class MassCanceler {
         Session session = state.getSession(massCancel.session);
         int stepEndCount = massCancel.canceledCount + MarketRules.MASS_CANCEL_STEP_SIZE;
         while (massCancel.nextListingIndex < massCancel.endListingIndex && session.openOrderCount > 0) {
-            int handle = session.getOldestOrder(massCancel.nextListingIndex);
+            int handle = session.findOldestOrder(state.orders, massCancel.nextListingIndex, massCancel.sideMask);
             if (handle == RecordPool.NULL || !massCancel.coversOrderId(state.orders.getAddress(handle))) {
-                massCancel.nextListingIndex = session.findNextListingIndex(massCancel.nextListingIndex + 1);
+                massCancel.nextListingIndex = session.findNextListingIndex(massCancel.nextListingIndex + 1, massCancel.sideMask);
             } else if (massCancel.canceledCount == stepEndCount
                     || massCancel.nextListingIndex == state.auctions.running.listingIndex) {
                 return false;

@@ -1,5 +1,8 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.matching.book.OrderExtensions;
+import com.wakefield.wex.matching.book.Order;
+import com.wakefield.wex.protocol.SideMasks;
 import com.wakefield.wex.matching.book.LatestIdIndex;
 import com.wakefield.wex.matching.book.NativeMemory;
 import com.wakefield.wex.matching.book.OrderList;
@@ -20,7 +23,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated state of one session in this partition. */
 public final class Session {
-    public static final int NO_LISTING_INDEX = Integer.MAX_VALUE;
+    public static final int NO_LIST = Integer.MAX_VALUE;
+
+    /** A list's key is its symbol's listing index, and with {@link #hasSideLists} its side's index above that. */
+    private static final int SIDE_SHIFT = 20;
 
     public final int id;
     public int loginNumber;
@@ -71,6 +77,9 @@ public final class Session {
 
     private int denseListCount;
 
+    /** Whether a symbol has a list for each side, so that a mass cancel skips no order. All lists are then sparse. */
+    private boolean hasSideLists;
+
     Session(int id, LatestIdIndex latestIds, SparseOrderLists sparseLists) {
         this.id = id;
         this.memberId = -id;
@@ -120,21 +129,73 @@ public final class Session {
         return chosenFlags == OrderFlags.NONE ? selfTradeFlags : chosenFlags;
     }
 
-    /** Returns the handle of the session's oldest order in a symbol, or {@code NULL}. */
-    public int getOldestOrder(int listingIndex) {
-        return findNextListingIndex(listingIndex) == listingIndex
-                ? OrderList.getFirst(getOrderList(listingIndex))
-                : RecordPool.NULL;
+    /** Returns the key of the list that holds the orders with {@code sideIndex} in a symbol. */
+    public int getListKey(int listingIndex, int sideIndex) {
+        return hasSideLists ? sideIndex << SIDE_SHIFT | listingIndex : listingIndex;
     }
 
-    /** Returns the lowest listing index from {@code minIndex} that has a list, or {@link #NO_LISTING_INDEX}. */
-    public int findNextListingIndex(int minIndex) {
-        return hasDenseList(minIndex) ? minIndex : sparseLists.findCeilingIndex(minIndex);
+    public int getListKey(long order) {
+        int listingIndex = Order.getListingIndex(order);
+        return hasSideLists ? getListKey(listingIndex, OrderExtensions.getSideIndex(order)) : listingIndex;
+    }
+
+    /** Returns the number of lists for one symbol. */
+    public int getSideCount() {
+        return hasSideLists ? SideMasks.SIDE_COUNT : 1;
+    }
+
+    /** Returns the handle of the oldest order in a list, or {@code NULL}. */
+    public int getOldestOrder(int listKey) {
+        return findNextListKey(listKey) == listKey ? OrderList.getFirst(getOrderList(listKey)) : RecordPool.NULL;
+    }
+
+    /** Like {@link #getOldestOrder}, among the lists of {@code sideMask} in a symbol. */
+    public int findOldestOrder(RecordPool orders, int listingIndex, int sideMask) {
+        int oldestHandle = RecordPool.NULL;
+        for (int sideIndex = 0; sideIndex < getSideCount(); sideIndex++) {
+            int handle = SideMasks.containsSide(sideMask, sideIndex)
+                    ? getOldestOrder(getListKey(listingIndex, sideIndex))
+                    : RecordPool.NULL;
+            if (oldestHandle == RecordPool.NULL
+                    || (handle != RecordPool.NULL
+                            && Order.getFirstOrderId(orders.getAddress(handle))
+                                    < Order.getFirstOrderId(orders.getAddress(oldestHandle)))) {
+                oldestHandle = handle;
+            }
+        }
+        return oldestHandle;
+    }
+
+    /** Returns the lowest key from {@code minKey} that has a list, or {@link #NO_LIST}. */
+    public int findNextListKey(int minKey) {
+        return hasDenseList(minKey) ? minKey : sparseLists.findCeilingKey(minKey);
+    }
+
+    /** Returns the lowest listing index from {@code minIndex} with a list of {@code sideMask}, or {@link #NO_LIST}. */
+    int findNextListingIndex(int minIndex, int sideMask) {
+        int listingIndex = NO_LIST;
+        for (int sideIndex = 0; sideIndex < getSideCount(); sideIndex++) {
+            int listKey = findNextListKey(getListKey(minIndex, sideIndex));
+            if (SideMasks.containsSide(sideMask, sideIndex) && listKey >>> SIDE_SHIFT == sideIndex) {
+                listingIndex = Math.min(listingIndex, listKey - getListKey(0, sideIndex));
+            }
+        }
+        return listingIndex;
     }
 
     /** Returns the address of the header of a list that exists. */
-    public long getOrderList(int listingIndex) {
-        return hasDenseList(listingIndex) ? getDenseList(listingIndex) : sparseLists.getList(listingIndex);
+    public long getOrderList(int listKey) {
+        return hasDenseList(listKey) ? getDenseList(listKey) : sparseLists.getList(listKey);
+    }
+
+    public boolean hasSideLists() {
+        return hasSideLists;
+    }
+
+    /** Call this while all lists are empty. */
+    void enableSideLists() {
+        hasSideLists = true;
+        denseListCount = 0;
     }
 
     public boolean hasDenseList(int listingIndex) {
@@ -153,7 +214,7 @@ public final class Session {
         long oldBytes = (long) denseListCount * OrderList.HEADER_BYTES;
         int newCount = Math.max(symbolCount, denseListCount * 2);
         long newBytes = (long) newCount * OrderList.HEADER_BYTES;
-        if (newBytes > maxBytes) {
+        if (newBytes > maxBytes || hasSideLists) {
             return 0;
         }
         long newLists = memory.allocatePacked(newBytes);

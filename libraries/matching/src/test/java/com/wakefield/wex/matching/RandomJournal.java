@@ -1,5 +1,6 @@
 package com.wakefield.wex.matching;
 
+import com.wakefield.wex.protocol.SideMasks;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
@@ -399,6 +400,9 @@ final class RandomJournal {
             boolean coversAllSessions = action == Action.MASS_CANCEL && orderId % 2 == 0;
             request.flags(
                     (short) (random.nextInt(OrderFlags.ALL + 1) | (coversAllSessions ? OrderFlags.ALL_SESSIONS : 0)));
+        }
+        if (action == Action.MASS_CANCEL && orderId % 3 == 0) {
+            request.flags((short) SideMasks.encodeFlags(1 + Math.floorMod(orderId / 3, SideMasks.ALL - 1)));
         }
         if (isFieldInvalid()) {
             int fieldOffset = random.nextInt(RequestEncoder.sideEncodingOffset(), RequestEncoder.ENCODED_LENGTH);

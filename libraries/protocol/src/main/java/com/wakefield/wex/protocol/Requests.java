@@ -24,12 +24,20 @@ public final class Requests {
      * @throws ProtocolException if the action or a flag is undefined
      */
     public static RequestDecoder checkFormat(RequestDecoder request) {
+        return checkFormat(request, false);
+    }
+
+    /** With {@code allowsSides}, a mass cancel may have one of the {@link SideMasks}. */
+    public static RequestDecoder checkFormat(RequestDecoder request, boolean allowsSides) {
         // Decoding the enumeration would branch on the action, which is unpredictable.
         int action = request.actionRaw();
         if (action < Action.ENTER.value() || action > Action.MASS_CANCEL.value()) {
             throw new ProtocolException("request has undefined action " + action);
         }
-        int maxFlags = action == Action.MASS_CANCEL.value() ? OrderFlags.ALL | OrderFlags.ALL_SESSIONS : OrderFlags.ALL;
+        int maxFlags = OrderFlags.ALL;
+        if (action == Action.MASS_CANCEL.value()) {
+            maxFlags |= OrderFlags.ALL_SESSIONS | (allowsSides ? SideMasks.encodeFlags(SideMasks.ALL) : 0);
+        }
         if (request.flags() > maxFlags) {
             throw new ProtocolException("request has flags " + request.flags() + ", expected 0 to " + maxFlags);
         }

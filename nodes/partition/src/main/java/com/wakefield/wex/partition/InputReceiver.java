@@ -121,7 +121,7 @@ final class InputReceiver {
 
     /** {@code input} has waited in the socket since {@code socketArrivalNs} at most. */
     void onOrderInput(Frame input, long socketArrivalNs) {
-        Requests.checkFormat(input.decode(orderDecoder).request());
+        Requests.checkFormat(input.decode(orderDecoder).request(), true);
         attributes.wrap(orderDecoder);
         checkInput(
                 input,

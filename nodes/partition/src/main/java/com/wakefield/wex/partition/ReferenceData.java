@@ -209,7 +209,7 @@ public record ReferenceData(ClusterConfig config, int partition, SessionRulesTab
 
     private static List<DirectBuffer> encodeSession(Account account, SessionRules rules) {
         return List.of(
-                ControlInputs.encodeSessionRules(account.session(), rules),
+                ControlInputs.encodeSessionRules(account.session(), rules, account.protocol().isFix()),
                 ControlInputs.encodeMemberName(account.session(), account.member()));
     }
 

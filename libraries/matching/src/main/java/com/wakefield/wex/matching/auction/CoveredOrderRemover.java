@@ -2,6 +2,8 @@ package com.wakefield.wex.matching.auction;
 
 import static com.wakefield.wex.matching.book.RecordPool.NULL;
 
+import com.wakefield.wex.matching.book.OrderExtensions;
+import com.wakefield.wex.protocol.SideMasks;
 import com.wakefield.wex.matching.MarketState;
 import com.wakefield.wex.matching.MassCancel;
 import com.wakefield.wex.matching.Matcher;
@@ -82,13 +84,22 @@ final class CoveredOrderRemover {
         }
     }
 
-    /** A mass cancel covers the orders up to an ID, so the covered ones start the session's list. */
+    /** A mass cancel covers a side's orders up to an ID, so the covered ones start the session's lists. */
     private boolean removeOldestIfCovered(Session session, int listingIndex) {
-        int handle = session.getOldestOrder(listingIndex);
-        MassCancel massCancel = handle == NULL ? null : state.findCoveringMassCancel(state.orders.getAddress(handle));
-        if (massCancel != null) {
-            matcher.cancelCoveredOrder(handle, massCancel);
+        int sideMask = SideMasks.ALL;
+        for (int count = 0; count < session.getSideCount(); count++) {
+            int handle = session.findOldestOrder(state.orders, listingIndex, sideMask);
+            if (handle == NULL) {
+                return false;
+            }
+            long order = state.orders.getAddress(handle);
+            MassCancel massCancel = state.findCoveringMassCancel(order);
+            if (massCancel != null) {
+                matcher.cancelCoveredOrder(handle, massCancel);
+                return true;
+            }
+            sideMask &= ~(1 << OrderExtensions.getSideIndex(order));
         }
-        return massCancel != null;
+        return false;
     }
 }

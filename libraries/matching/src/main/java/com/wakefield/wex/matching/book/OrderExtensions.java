@@ -1,5 +1,7 @@
 package com.wakefield.wex.matching.book;
 
+import com.wakefield.wex.matching.Request;
+import com.wakefield.wex.protocol.SideMasks;
 import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.attribute.ShortSale;
 import org.agrona.UnsafeApi;
@@ -16,7 +18,7 @@ import org.agrona.UnsafeApi;
  *     16   100  {@link Attributes}
  *    116     4  handle of a reserve order's slice, or 0
  *    120     4  the display quantity among the attributes, or -1
- *    124     1  1 for a short sale that is not exempt
+ *    124     1  the ordinal of the {@link ShortSale} among the attributes
  * </pre>
  */
 public final class OrderExtensions {
@@ -30,6 +32,7 @@ public final class OrderExtensions {
     private static final int SLICE_OFFSET = 116;
     private static final int DISPLAY_QUANTITY_OFFSET = 120;
     private static final int SHORT_SALE_OFFSET = 124;
+    private static final ShortSale[] SHORT_SALES = ShortSale.values();
 
     private final RecordPool records;
     private int count;
@@ -55,7 +58,18 @@ public final class OrderExtensions {
     }
 
     public static boolean isShortSale(long order) {
-        return Order.hasExtension(order) && UnsafeApi.getByte(Order.getExtension(order) + SHORT_SALE_OFFSET) != 0;
+        return getShortSale(order) == ShortSale.SHORT;
+    }
+
+    /** Returns the index of the bit of {@code order} in {@link SideMasks}. It must not be a slice. */
+    public static int getSideIndex(long order) {
+        return SideMasks.getSideIndex(Order.getSide(order) == Request.BUY, getShortSale(order));
+    }
+
+    private static ShortSale getShortSale(long order) {
+        return Order.hasExtension(order)
+                ? SHORT_SALES[UnsafeApi.getByte(Order.getExtension(order) + SHORT_SALE_OFFSET)]
+                : ShortSale.NONE;
     }
 
     public static int getSliceHandle(long order) {
@@ -89,7 +103,7 @@ public final class OrderExtensions {
                 attributes.getLength());
         UnsafeApi.putInt(extension + SLICE_OFFSET, RecordPool.NULL);
         UnsafeApi.putInt(extension + DISPLAY_QUANTITY_OFFSET, attributes.getDisplayQuantity());
-        UnsafeApi.putByte(extension + SHORT_SALE_OFFSET, (byte) (attributes.getShortSale() == ShortSale.SHORT ? 1 : 0));
+        UnsafeApi.putByte(extension + SHORT_SALE_OFFSET, (byte) attributes.getShortSale().ordinal());
         Order.setExtension(order, extension);
         count++;
     }

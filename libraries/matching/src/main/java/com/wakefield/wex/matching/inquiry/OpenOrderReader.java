@@ -49,17 +49,21 @@ public final class OpenOrderReader {
         Session session = state.findSession(sessionId);
         int startHandle = state.orderIndex.find(sessionId, start.firstOrderId);
         for (int index = Math.max(0, start.listingIndex); session != null && index < state.books.size(); index++) {
-            int handle = startHandle != RecordPool.NULL
-                            && Order.getListingIndex(state.orders.getAddress(startHandle)) == index
-                    ? startHandle
-                    : session.getOldestOrder(index);
-            while (handle != RecordPool.NULL) {
+            long startOrder = state.orders.getAddress(startHandle);
+            int startKey = startHandle != RecordPool.NULL && Order.getListingIndex(startOrder) == index
+                    ? session.getListKey(startOrder)
+                    : -1;
+            for (int sideIndex = 0; sideIndex < session.getSideCount(); sideIndex++) {
+            int listKey = session.getListKey(index, sideIndex);
+            int handle = listKey == startKey ? startHandle : session.getOldestOrder(listKey);
+            while (handle != RecordPool.NULL && listKey >= startKey) {
                 long order = state.orders.getAddress(handle);
                 if (destination.getCount() == maxCount) {
                     return new Cursor(index, Order.getFirstOrderId(order));
                 }
                 appendOrder(order, destination);
                 handle = OrderList.getNext(order, Order.SESSION_LINKS_OFFSET);
+            }
             }
         }
         return new Cursor(0, 0);

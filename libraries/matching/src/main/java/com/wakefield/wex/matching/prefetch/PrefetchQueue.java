@@ -1,5 +1,6 @@
 package com.wakefield.wex.matching.prefetch;
 
+import com.wakefield.wex.matching.Session;
 import com.wakefield.wex.matching.MarketState;
 import com.wakefield.wex.matching.book.Order;
 import com.wakefield.wex.matching.book.OrderList;
@@ -47,7 +48,9 @@ final class PrefetchQueue {
     void addNeighbors(long order) {
         addOrder(OrderList.getNext(order, Order.LEVEL_LINKS_OFFSET));
         addOrder(OrderList.getPrevious(order, Order.LEVEL_LINKS_OFFSET));
-        long header = state.getSession(Order.getSession(order)).getOrderList(Order.getListingIndex(order));
+        Session session = state.getSession(Order.getSession(order));
+        // A slice does not have the short sale mark that selects one of a symbol's lists.
+        long header = session.hasSideLists() ? order : session.getOrderList(Order.getListingIndex(order));
         int linksOffset = Order.SESSION_LINKS_OFFSET;
         addAddress(OrderList.getLinks(orders, header, linksOffset, OrderList.getNext(order, linksOffset)));
         addAddress(OrderList.getLinks(orders, header, linksOffset, OrderList.getPrevious(order, linksOffset)));

@@ -74,11 +74,10 @@ final class OrdersSection implements SnapshotSection {
         output.writeLong(session.loginToken);
         output.writeLong(session.highestOrderId);
         output.writeLong(session.lastReportSequence);
+        output.writeBoolean(session.hasSideLists());
         output.writeInt(session.openOrderCount);
-        for (int listingIndex = session.findNextListingIndex(0);
-                listingIndex != Session.NO_LISTING_INDEX;
-                listingIndex = session.findNextListingIndex(listingIndex + 1)) {
-            int handle = session.getOldestOrder(listingIndex);
+        for (int listKey = session.findNextListKey(0); listKey != Session.NO_LIST; listKey = session.findNextListKey(listKey + 1)) {
+            int handle = session.getOldestOrder(listKey);
             while (handle != NULL) {
                 long order = state.orders.getAddress(handle);
                 writeOrder(output, order);
@@ -93,6 +92,9 @@ final class OrdersSection implements SnapshotSection {
         session.loginToken = input.readLong();
         session.highestOrderId = input.readLong();
         session.lastReportSequence = input.readLong();
+        if (formatVersion >= SnapshotCodec.RULES_5_FORMAT_VERSION && input.readBoolean()) {
+            state.splitListsBySide(session);
+        }
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             readOrder(input, session, formatVersion);
         }

@@ -106,7 +106,7 @@ public final class SweepPreview {
 
     private boolean visitRecord(long record, int orderHandle) {
         int quantity = Order.getOpenQuantity(record);
-        if (state.findCoveringMassCancel(record) != null) {
+        if (state.findCoveringMassCancel(state.orders.getAddress(orderHandle)) != null) {
             coveredQuantity += Order.isDisplayed(record) ? quantity : 0;
             coveredHandles.addInt(orderHandle);
             return coveredHandles.size() <= maxOrderCount;

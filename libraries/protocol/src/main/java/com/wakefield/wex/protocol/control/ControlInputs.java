@@ -77,13 +77,18 @@ public final class ControlInputs {
     }
 
     public static DirectBuffer encodeSessionRules(int session, SessionRules rules) {
+        return encodeSessionRules(session, rules, false);
+    }
+
+    public static DirectBuffer encodeSessionRules(int session, SessionRules rules, boolean cancelsBySide) {
         return encodeInput(
                 new SessionRulesInputEncoder(),
                 input -> input.session(session)
                         .memberId(rules.memberId())
                         .maxOrderQuantity(rules.maxOrderQuantity())
                         .maxOrderNotional(rules.maxOrderNotional())
-                        .selfTradePrevention(rules.selfTradePrevention()));
+                        .selfTradePrevention(rules.selfTradePrevention())
+.cancelsBySide(Booleans.encode(cancelsBySide)));
     }
 
     public static DirectBuffer encodeMemberName(int session, String member) {

@@ -77,6 +77,11 @@ public record PartitionRules(int version, int maxOpenOrdersPerSession, int maxOp
         return version >= 5;
     }
 
+    /** Before version 5, a mass cancel covers all sides whatever its flags. */
+    public boolean hasSideMasks() {
+        return version >= 5;
+    }
+
     /** Before version 3, each mass cancel runs a step at once, and can count orders that an earlier one covers. */
     public boolean hasOrderedMassCancels() {
         return version >= 3;

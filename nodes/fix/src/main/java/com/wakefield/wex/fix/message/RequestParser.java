@@ -1,5 +1,6 @@
 package com.wakefield.wex.fix.message;
 
+import com.wakefield.wex.protocol.SideMasks;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.MassCancelRequestTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.MassStatusReqTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdTypeValues;
@@ -59,9 +60,14 @@ public final class RequestParser {
     private final StringBuilder quantityText = new StringBuilder();
     private final int tradingDay;
     private final LongPredicate isListed;
+    private final boolean forwardsSideMasks;
 
-    /** {@code isListed} tests a symbol that no order gateway will see. */
-    public RequestParser(int tradingDay, LongPredicate isListed) {
+    /**
+     * @param isListed tests a symbol that no order gateway will see
+     * @param forwardsSideMasks whether the Side of a mass cancel becomes one of the {@link SideMasks}
+     */
+    public RequestParser(int tradingDay, LongPredicate isListed, boolean forwardsSideMasks) {
+this.forwardsSideMasks = forwardsSideMasks;
         this.isListed = isListed;
         this.tradingDay = tradingDay;
     }
@@ -330,9 +336,20 @@ public final class RequestParser {
                 refuseAsUnsupported(FIX44Tags.Side);
             }
         }
-        if (fields.hasField(FIX44Tags.Side) && symbol != Symbols.ALL && !isListed.test(symbol)) {
+        if (fields.hasField(FIX44Tags.Side) && forwardsSideMasks) {
+            request.flags((short) SideMasks.encodeFlags(getSideMask(fields.getChar(FIX44Tags.Side))));
+        } else if (fields.hasField(FIX44Tags.Side) && symbol != Symbols.ALL && !isListed.test(symbol)) {
             refuse(Reason.UNKNOWN_SYMBOL, FIX44Tags.Symbol);
         }
+    }
+
+    private static int getSideMask(char side) {
+        return switch (side) {
+            case SideValues.Buy -> SideMasks.BUY;
+            case SideValues.SellShort -> SideMasks.SHORT_SELL;
+            case SideValues.SellShortExempt -> SideMasks.EXEMPT_SELL;
+            default -> SideMasks.ALL & ~SideMasks.BUY;
+        };
     }
 
     private void parseFlags(Fields fields) {

@@ -98,7 +98,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
         this.admission = new AdmissionControl(loop, replica, services.orderLimits());
         this.readScheduler = new ReadScheduler(loop, admission::isBatchExpired);
         this.requestParser =
-                new RequestParser(day.tradingDay(), symbol -> getDirectory().isListed(symbol));
+                new RequestParser(day.tradingDay(), symbol -> getDirectory().isListed(symbol), state.forwardsSideMasks());
         this.directory = directory;
         this.counters = services.counters();
         this.blockLoader = services.blockLoader();

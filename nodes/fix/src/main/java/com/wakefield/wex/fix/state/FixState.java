@@ -125,6 +125,7 @@ public final class FixState implements StateMachine {
     private long allocatedBytesAtSelection;
     private Day day = new Day(0, 0, 0, 0, 0);
     private FixFormat format = FixFormat.CURRENT;
+    private FixFormat firstFormat = FixFormat.CURRENT;
     private int pendingRequestCount;
     private long dayStartNs;
     private long restartNs;
@@ -147,6 +148,14 @@ public final class FixState implements StateMachine {
     /** Returns the rules by which the next input is applied. */
     public FixFormat getFormat() {
         return format;
+    }
+
+    /**
+     * Returns whether the partitions run this journal's mass cancels with a Side. If it began in an earlier format, they
+     * may have short sales without their mark, so the {@link SideCancelProcessor} does.
+     */
+    public boolean forwardsSideMasks() {
+        return !firstFormat.isBefore(FixFormat.V6);
     }
 
     /** Returns the number of unanswered requests of all sessions. */
@@ -192,6 +201,7 @@ public final class FixState implements StateMachine {
         output.writeBoolean(followsLostJournal);
         output.writeBoolean(followsRestore);
         output.writeLong(restartNs);
+        output.writeInt(firstFormat.getVersion());
         arena.writeTo(output);
         output.writeInt(sessions.size());
         for (SessionState session : sessions) {
@@ -217,6 +227,7 @@ public final class FixState implements StateMachine {
         followsLostJournal = input.readBoolean();
         followsRestore = input.readBoolean();
         restartNs = input.readLong();
+        firstFormat = getJournalFormat(input.readInt());
         arena.readFrom(input);
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             SessionState session =
@@ -512,6 +523,7 @@ public final class FixState implements StateMachine {
 
     private void onStartDay(FixStartDayInputDecoder input, long timestampNs) {
         format = getJournalFormat(input.formatVersion());
+        firstFormat = format;
         day = new Day(
                 input.tradingDay(), input.shard(), input.shardCount(), input.partitionCount(), input.maxClOrdIdCount());
         dayStartNs = input.dayStartNs() == 0 ? timestampNs : input.dayStartNs();

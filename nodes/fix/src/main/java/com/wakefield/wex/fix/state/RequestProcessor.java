@@ -256,7 +256,9 @@ final class RequestProcessor {
             order.update()
                     .status((byte) OrdStatusValues.PendingNew)
                     .leavesQuantity(input.request().quantity());
-            orders.indexSide(order);
+            if (!state.forwardsSideMasks()) {
+                orders.indexSide(order);
+            }
             forward(session, input, key, 0, input.request().symbol());
         } else {
             sendReject(session, input, order, reason);

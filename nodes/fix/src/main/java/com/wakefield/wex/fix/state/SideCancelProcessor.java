@@ -2,6 +2,7 @@ package com.wakefield.wex.fix.state;
 
 import static java.util.Objects.requireNonNull;
 
+import com.wakefield.wex.protocol.SideMasks;
 import com.wakefield.wex.fix.message.FixReason;
 import com.wakefield.wex.fix.orders.ClOrdIdSet;
 import com.wakefield.wex.fix.orders.Order;
@@ -22,7 +23,7 @@ import org.agrona.collections.LongArrayList;
 import org.agrona.collections.LongArrayQueue;
 
 /**
- * Runs the mass cancels with a Side; see {@link SideCancels}. Each method changes the selected pending request.
+ * Runs the mass cancels with a Side, unless {@link FixState#forwardsSideMasks}; see {@link SideCancels}. Each method changes the selected pending request.
  *
  * <p>A window of cancels bounds the work of an input. When an order closes, the next of its batch is canceled, or else
  * one of the oldest batch. So every batch has a cancel in flight, and a partition that is down stops only its own.
@@ -39,9 +40,10 @@ final class SideCancelProcessor {
         this.requests = requests;
     }
 
-    /** Returns whether {@code input} is a mass cancel with a Side, which must never reach a partition. */
+    /** Returns whether {@code input} is a mass cancel with a Side that must never reach a partition. */
     static boolean isSideCancel(FixRequestInputDecoder input) {
-        return input.request().action() == Action.MASS_CANCEL && input.side() != 0;
+        return input.request().action() == Action.MASS_CANCEL && input.side() != 0
+&& SideMasks.decodeFlags(input.request().flags()) == SideMasks.ALL;
     }
 
     /** Returns whether {@code pending} cancels one order on behalf of such a mass cancel. */

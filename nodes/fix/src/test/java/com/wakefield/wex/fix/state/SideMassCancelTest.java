@@ -16,195 +16,55 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A mass cancel with a Side. */
-class SideMassCancelTest {
-    private final TestExchange exchange = new TestExchange();
-    private final TestInitiator member = exchange.logOn("fix-1");
-
-    @AfterEach
-    void closeExchange() {
-        exchange.close();
+/** The partitions run a mass cancel with a Side. */
+class SideMassCancelTest extends SideMassCancelTestBase {
+    @Override
+    void restartShard() {
+        exchange.restartFixShardWithEmptyDisks();
     }
 
-    @BeforeEach
-    void enterOrders() {
-        member.enterOrder("11=ACME bid");
-        member.enterOrder("11=ZETA bid|55=ZETA");
-        member.enterOrder("11=offer|54=2|44=11");
-        member.enterOrder("11=short offer|54=5|44=11");
+    @Override
+    int getOverlappingRequestCount() {
+        return 3;
     }
 
     @Test
-    void shouldCancelOneSideOfOneSymbol() {
-        member.send("35=q|11=A|530=1|55=ACME|54=1");
-
-        member.expectMessage("150=4|11=ACME bid|5002=2");
-        member.expectMessage("35=r|11=A|531=1|533=1|54=1");
-        member.send("35=q|11=B|530=1|55=ACME|54=1");
-        member.expectMessage("35=r|11=B|531=1|533=0");
-        member.expectSilence();
-    }
-
-    @Test
-    void shouldCountShortSalesAsSells() {
-        member.send("35=q|11=A|530=7|54=2");
-
-        member.expectMessage("150=4|11=offer");
-        member.expectMessage("150=4|11=short offer");
-        member.expectMessage("35=r|531=7|533=2");
-    }
-
-    @Test
-    void shouldCancelOnlyShortSales() {
-        member.send("35=q|11=A|530=7|54=5");
-
-        member.expectMessage("150=4|11=short offer");
-        member.expectMessage("35=r|533=1");
-    }
-
-    @Test
-    void shouldCoverUnansweredOrdersButNoLaterOnes() {
-        member.sendOrder("11=earlier");
-        member.send("35=q|11=A|530=1|55=ACME|54=1");
-        member.sendOrder("11=later");
-
-        member.expectMessage("150=0|11=earlier");
-        member.expectMessage("150=4|11=ACME bid");
-        member.expectMessage("150=4|11=earlier");
-        member.expectMessage("35=r|533=2");
-        member.expectMessage("150=0|11=later");
-        member.expectSilence();
-    }
-
-    @Test
-    void shouldAnswerOverlappingRequestsAfterTheLastCancelThroughFailovers() {
-        List<SimulatedProcess> replicas =
-                exchange.getProcesses(exchange.getConfig().getReplicas(1));
-        replicas.forEach(SimulatedProcess::pause);
-        member.send("35=q|11=A|530=7|54=1");
-        member.send("35=q|11=A|530=7|54=1");
-        member.send("35=q|11=B|530=1|55=ZETA|54=1");
-        member.expectMessage("150=4|11=ACME bid");
-        // The three requests, and the digest markers of A and B.
-        assertThat(exchange.getFixState("fix-1").getPendingRequestCount()).isEqualTo(5);
-        // These cause a snapshot.
-        for (int index = 0; index < 400; index++) {
-            member.enterOrder("11=" + index);
-        }
-
-        exchange.getConfig().getFixGateways(0).forEach(exchange::killAndRestart);
-        exchange.runForMs(1_000);
-        member.reconnect();
-        member.sendLogon("");
-        member.expectMessage("35=A");
-        member.expectSilence();
-        replicas.forEach(SimulatedProcess::resume);
-
-        member.expectMessage("150=4|11=ZETA bid");
-        member.expectMessage("35=r|11=A|533=2");
-        member.expectMessage("35=r|11=A|5002=101");
-        member.expectMessage("35=r|11=B|531=1|533=0");
-        member.expectSilence();
-        assertThat(exchange.getFixState("fix-1").getPendingRequestCount()).isZero();
-    }
-
-    @Test
-    void shouldLimitTheUnansweredCancelsWithoutWaitingForAnotherPartition() {
+    void shouldKeepEveryCoveredOrderFromTradingOnceTheFirstIsCanceled() {
         int orderCount = 5_000;
-        for (int index = 0; index < 2 * orderCount; index++) {
-            member.enterOrder("11=" + index + (index % 2 == 0 ? "" : "|55=ZETA"));
-        }
-        List<SimulatedProcess> replicas =
-                exchange.getProcesses(exchange.getConfig().getReplicas(1));
-        replicas.forEach(SimulatedProcess::pause);
+        TestInitiator seller = exchange.logOn("fix-2");
+        IntStream.range(0, orderCount).forEach(index -> member.enterOrder("11=" + index));
 
-        member.send("35=q|11=A|530=7|54=1");
+        member.send("35=q|11=A|530=1|55=ACME|54=1");
+        member.expectMessage("150=4|11=ACME bid");
+        seller.sendOrder("11=sell|54=2|59=3");
 
-        IntStream.rangeClosed(0, orderCount).forEach(index -> member.expectMessage("150=4|55=ACME|54=1"));
-        AtomicInteger cancelCount = new AtomicInteger();
-        exchange.getFixState("fix-1")
-                .forEachPendingRequest(
-                        (request, loginNumber) -> cancelCount.addAndGet(request.action() == Action.CANCEL ? 1 : 0));
-        assertThat(cancelCount).as("unanswered cancels").hasValueBetween(1, 1_024);
-        // This order would overtake cancels that are not sent yet.
-        member.sendOrder("11=B|55=ZETA|54=2");
-        member.expectMessage("150=8|11=B|5002=100");
-        member.enterOrder("11=C");
-
-        exchange.getConfig().getFixGateways(0).forEach(exchange::killAndRestart);
-        exchange.runForMs(1_000);
-        member.reconnect();
-        member.sendLogon("");
-        member.expectMessage("35=A");
-        replicas.forEach(SimulatedProcess::resume);
-        IntStream.rangeClosed(0, orderCount).forEach(index -> member.expectMessage("150=4|55=ZETA|54=1"));
-        member.expectMessage("35=r|11=A|533=" + (2 * orderCount + 2));
-        // Input that follows a backlog counts as old for up to 250 ms.
-        exchange.runForMs(300);
-        member.enterOrder("11=D|55=ZETA");
+        IntStream.range(0, orderCount).forEach(index -> member.expectMessage("150=4|14=0"));
+        member.expectMessage("35=r|11=A|533=" + (orderCount + 1));
     }
 
     @Test
-    void shouldNotLetALaterOrderTradeWithACoveredOne() {
+    void shouldAcceptTheOtherSidesOrdersMeanwhile() {
         int orderCount = 2_000;
         IntStream.range(0, orderCount).forEach(index -> member.enterOrder("11=" + index));
 
         member.send("35=q|11=A|530=1|55=ACME|54=1");
-        member.sendOrder("11=B|54=2");
+        member.sendOrder("11=B|54=2|44=12");
 
-        assertThat(IntStream.range(0, orderCount + 2).mapToObj(index -> member.expectMessage("35=8|14=0")))
-                .filteredOn(report -> report.get(FIX44Tags.ExecType).equals("4"))
-                .hasSize(orderCount + 1);
-        member.expectMessage("35=r|533=" + (orderCount + 1));
+        assertThat(member.readMessagesFor(1_000))
+                .filteredOn(report -> "B".equals(report.get(FIX44Tags.ClOrdID)))
+                .extracting(report -> report.get(FIX44Tags.ExecType))
+                .containsExactly("0");
     }
 
     @Test
-    void shouldAnswerWhileAnotherPartitionHasBeenDownSinceTheFirstLogon() {
-        exchange.getProcesses(exchange.getConfig().getReplicas(1)).forEach(SimulatedProcess::crash);
-        TestInitiator other = exchange.logOn("fix-2");
-
-        other.send("35=q|11=A|530=1|55=ACME|54=1");
-
-        other.expectMessage("35=r|531=1|533=0");
-    }
-
-    @Test
-    void shouldWaitForTheOrdersThatARestartedShardHasYetToReplay() {
-        exchange.restartFixShardWithEmptyDisks();
-        List<SimulatedProcess> replicas =
-                exchange.getProcesses(exchange.getConfig().getReplicas(1));
-        replicas.forEach(SimulatedProcess::pause);
-        member.logOnWithReset();
-        IntStream.range(0, 3).forEach(index -> member.expectMessage("150=0|55=ACME"));
-
-        member.send("35=q|11=A|530=1|55=ZETA|54=1");
-        member.expectSilence();
-        replicas.forEach(SimulatedProcess::resume);
-
-        member.expectMessage("150=0|55=ZETA");
-        member.expectMessage("150=4|55=ZETA");
-        member.expectMessage("35=r|533=1");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"530=1|55=NONE|54=1, 532=1|5002=10", "530=7|54=3, 532=0|5002=106"})
-    void shouldRefuseASymbolOrSideThatNoOrderCanHave(String fields, String expected) {
-        member.send("35=q|11=A|" + fields);
-
-        member.expectMessage("35=r|531=0|" + expected);
-    }
-
-    @Test
-    void shouldTakeASellFromBeforeALostJournalForAPossibleShortSale() {
-        exchange.restartFixShardWithEmptyDisks();
+    void shouldCancelOnlyShortSalesAfterALostJournal() {
+        restartShard();
         member.logOnWithReset();
         IntStream.range(0, 4).forEach(index -> member.expectMessage("150=0"));
-        member.enterOrder("11=later offer|54=2|44=11");
 
         member.send("35=q|11=A|530=7|54=5");
 
         member.expectMessage("150=4|54=5");
-        member.expectMessage("150=4|54=2");
-        member.expectMessage("35=r|533=2");
+        member.expectMessage("35=r|533=1");
     }
 }

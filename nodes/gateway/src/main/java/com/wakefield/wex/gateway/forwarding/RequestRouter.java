@@ -82,7 +82,7 @@ public final class RequestRouter {
                     loop.getRunningClock().getNowNs());
         }
         RequestDecoder request = message.request();
-        boolean takesOrderId = Requests.checkFormat(request).action() != Action.CANCEL;
+        boolean takesOrderId = Requests.checkFormat(request, isFix).action() != Action.CANCEL;
         boolean hasValidAttributes = attributes.wrapRequest(message).isValidForOrder();
         Attributes validAttributes = hasValidAttributes ? attributes : Attributes.NONE;
         if (readOnly || (takesOrderId && request.orderId() <= 0)) {
@@ -128,7 +128,7 @@ public final class RequestRouter {
     }
 
     public void routePartitionMassCancel(FixPartitionMassCancelDecoder message, long arrivalNs) {
-        RequestDecoder request = Requests.checkFormat(message.request());
+        RequestDecoder request = Requests.checkFormat(message.request(), isFix);
         int partition = message.partition();
         if (readOnly || request.action() != Action.MASS_CANCEL || partition >= routes.length) {
             throw new ProtocolException("FixPartitionMassCancel needs a trading session, action MASS_CANCEL and a"

@@ -1,5 +1,7 @@
 package com.wakefield.wex.checker.reference;
 
+import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.protocol.SideMasks;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
@@ -23,6 +25,11 @@ final class MassCancel {
     private final Reason reason;
     private final List<ReferenceBook> books;
     private final Reporter reporter;
+    private int sideMask = SideMasks.ALL;
+
+    /** No covered order of the current book has a first ID up to this one. */
+    private long visitedOrderId;
+
     private long requestId;
     private int queuedUs;
     private long orderId;
@@ -41,6 +48,9 @@ final class MassCancel {
         this.queuedUs = input.queuedUs();
         this.orderId = input.request().orderId();
         this.symbol = input.request().symbol();
+        if (reporter.rules.version() >= 5) {
+            this.sideMask = SideMasks.decodeFlags(input.request().flags());
+        }
     }
 
     /** Creates a mass cancel that answers no request. */
@@ -59,7 +69,7 @@ final class MassCancel {
         }
         Stream<MassCancel> candidates = reporter.getSession(order.session).unfinishedMassCancels.stream()
                 .filter(candidate -> candidate.symbol == Symbols.ALL || candidate.symbol == book.getSymbol())
-                .filter(candidate -> order.firstOrderId <= candidate.maxFirstOrderId);
+                .filter(candidate -> order.firstOrderId <= candidate.maxFirstOrderId && candidate.coversSide(order));
         if (reporter.rules.version() >= 3) {
             return candidates.findFirst().orElse(null);
         }
@@ -80,14 +90,16 @@ final class MassCancel {
         int countLimit = canceledCount + MarketRules.MASS_CANCEL_STEP_SIZE;
         while (bookIndex < books.size()) {
             ReferenceBook book = books.get(bookIndex);
-            long firstOrderId = book.getLowestFirstOrderId(session);
+            long firstOrderId = book.getLowestFirstOrderId(session, visitedOrderId, this::coversSide);
             if (firstOrderId == 0 || firstOrderId > maxFirstOrderId) {
                 // Later orders have higher IDs, so this book never needs another visit.
                 bookIndex++;
+                visitedOrderId = 0;
             } else if (canceledCount == countLimit || book == reporter.auctionBook) {
                 return false;
             } else {
                 removeOrder(book, firstOrderId);
+                visitedOrderId = firstOrderId;
             }
         }
         reporter.setAnswer(requestId, queuedUs);
@@ -102,6 +114,11 @@ final class MassCancel {
     /** Call this after a step that has not finished the mass cancel. */
     boolean isHeldUpByAuction() {
         return books.get(bookIndex).isInAuction();
+    }
+
+    private boolean coversSide(ReferenceOrder order) {
+        return SideMasks.containsSide(
+                sideMask, SideMasks.getSideIndex(order.side == Side.BUY, order.attributes.getShortSale()));
     }
 
     private static long getIdBound(OrderInputDecoder input, ReferenceSession session) {

@@ -1,5 +1,6 @@
 package com.wakefield.wex.checker.reference;
 
+import java.util.function.Predicate;
 import com.wakefield.wex.checker.history.BookDigest;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.OrderFlags;
@@ -262,8 +263,8 @@ public final class ReferenceBook {
     }
 
     /** Returns the lowest first ID among the open orders of {@code session}, or 0. */
-    long getLowestFirstOrderId(int session) {
-        return openOrders.getLowestFirstId(session);
+    long getLowestFirstOrderId(int session, long afterId, Predicate<ReferenceOrder> filter) {
+        return openOrders.getLowestFirstId(session, afterId, filter);
     }
 
     void setStatus(MarketStatus newStatus, HaltReason newReason) {

@@ -1,5 +1,6 @@
 package com.wakefield.wex.checker.reference;
 
+import java.util.function.Predicate;
 import com.wakefield.wex.checker.history.Hashes;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -71,14 +72,18 @@ final class ReferenceOpenOrders {
         return replacedOrders.get(new Key(session, orderId));
     }
 
-    /** Returns the lowest first ID among the orders of {@code session}, or 0. */
-    long getLowestFirstId(int session) {
+    /** Returns the lowest first ID above {@code afterId} among the selected orders of {@code session}, or 0. */
+    long getLowestFirstId(int session, long afterId, Predicate<ReferenceOrder> filter) {
         if (sortedFirstIds == null) {
             sortedFirstIds = new TreeSet<>(KEY_ORDER);
             sortedFirstIds.addAll(ordersByFirstId.keySet());
         }
-        Key lowest = sortedFirstIds.ceiling(new Key(session, Long.MIN_VALUE));
-        return lowest == null || lowest.session() != session ? 0 : lowest.orderId();
+        for (Key key : sortedFirstIds.subSet(new Key(session, afterId), false, new Key(session, Long.MAX_VALUE), true)) {
+            if (filter.test(ordersByFirstId.get(key))) {
+                return key.orderId();
+            }
+        }
+        return 0;
     }
 
     /** Returns the orders in no particular order. */
