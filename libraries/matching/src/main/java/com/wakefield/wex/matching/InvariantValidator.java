@@ -111,7 +111,9 @@ final class InvariantValidator {
 
     private long validateSession(Session session) {
         long orderCount = 0;
-        for (int listKey = session.findNextListKey(0); listKey != Session.NO_LIST; listKey = session.findNextListKey(listKey + 1)) {
+        for (int listKey = session.findNextListKey(0);
+                listKey != Session.NO_LIST;
+                listKey = session.findNextListKey(listKey + 1)) {
             orderCount += validateOrderList(session, listKey);
         }
         requireEqual("a session's open order count", session.openOrderCount, orderCount);

@@ -1,7 +1,7 @@
 package com.wakefield.wex.matching;
 
-import com.wakefield.wex.protocol.SideMasks;
 import com.wakefield.wex.matching.book.Order;
+import com.wakefield.wex.protocol.SideMasks;
 import com.wakefield.wex.protocol.codec.Reason;
 import java.io.DataInput;
 import java.io.DataOutput;

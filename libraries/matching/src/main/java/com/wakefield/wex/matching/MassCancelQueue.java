@@ -1,9 +1,8 @@
 package com.wakefield.wex.matching;
 
-import java.util.stream.IntStream;
+import com.wakefield.wex.matching.book.Order;
 import com.wakefield.wex.matching.book.OrderExtensions;
 import com.wakefield.wex.protocol.SideMasks;
-import com.wakefield.wex.matching.book.Order;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.control.PartitionRules;
 import java.util.ArrayDeque;
@@ -11,6 +10,7 @@ import java.util.Iterator;
 import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +21,8 @@ public final class MassCancelQueue implements Iterable<MassCancel> {
     private final Queue<MassCancel> massCancels = new ArrayDeque<>();
 
     /**
-     * By {@link #getScopeKey}, then by {@code maxFirstOrderId}: the mass cancels that cover higher IDs
-     * than all older ones of their scope.
+     * By {@link #getScopeKey}, then by {@code maxFirstOrderId}: the mass cancels that cover higher IDs than all older
+     * ones of their scope.
      */
     private final Int2ObjectHashMap<NavigableMap<Long, MassCancel>> massCancelsByScope = new Int2ObjectHashMap<>();
 
@@ -40,11 +40,11 @@ public final class MassCancelQueue implements Iterable<MassCancel> {
         massCancels.add(massCancel);
         massCancel.queueOrdinal = ++addedCount;
         for (int scopeKey : listScopeKeys(massCancel)) {
-        NavigableMap<Long, MassCancel> scope =
-                massCancelsByScope.computeIfAbsent(scopeKey, unused -> new TreeMap<>());
-        if (scope.isEmpty() || massCancel.maxFirstOrderId > scope.lastKey()) {
-            scope.put(massCancel.maxFirstOrderId, massCancel);
-        }
+            NavigableMap<Long, MassCancel> scope =
+                    massCancelsByScope.computeIfAbsent(scopeKey, unused -> new TreeMap<>());
+            if (scope.isEmpty() || massCancel.maxFirstOrderId > scope.lastKey()) {
+                scope.put(massCancel.maxFirstOrderId, massCancel);
+            }
         }
     }
 
@@ -52,10 +52,10 @@ public final class MassCancelQueue implements Iterable<MassCancel> {
     void removeOldest() {
         MassCancel oldest = massCancels.remove();
         for (int scopeKey : listScopeKeys(oldest)) {
-        NavigableMap<Long, MassCancel> scope = massCancelsByScope.get(scopeKey);
-        if (scope != null && scope.remove(oldest.maxFirstOrderId, oldest) && scope.isEmpty()) {
-            massCancelsByScope.remove(scopeKey);
-}
+            NavigableMap<Long, MassCancel> scope = massCancelsByScope.get(scopeKey);
+            if (scope != null && scope.remove(oldest.maxFirstOrderId, oldest) && scope.isEmpty()) {
+                massCancelsByScope.remove(scopeKey);
+            }
         }
     }
 
@@ -78,7 +78,8 @@ public final class MassCancelQueue implements Iterable<MassCancel> {
     }
 
     private @Nullable MassCancel findCoveringInScope(long order, int listingIndex, PartitionRules rules) {
-        NavigableMap<Long, MassCancel> scope = massCancelsByScope.get(getScopeKey(listingIndex, OrderExtensions.getSideIndex(order)));
+        NavigableMap<Long, MassCancel> scope =
+                massCancelsByScope.get(getScopeKey(listingIndex, OrderExtensions.getSideIndex(order)));
         if (scope == null || scope.lastKey() < Order.getFirstOrderId(order)) {
             return null;
         }

@@ -1,9 +1,9 @@
 package com.wakefield.wex.matching;
 
-import com.wakefield.wex.protocol.SideMasks;
 import com.wakefield.wex.matching.auction.AuctionRunner;
 import com.wakefield.wex.matching.book.RecordPool;
 import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.SideMasks;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Reason;
 import java.util.List;
@@ -152,7 +152,8 @@ public final class MassCanceler {
         while (massCancel.nextListingIndex < massCancel.endListingIndex && session.openOrderCount > 0) {
             int handle = session.findOldestOrder(state.orders, massCancel.nextListingIndex, massCancel.sideMask);
             if (handle == RecordPool.NULL || !massCancel.coversOrderId(state.orders.getAddress(handle))) {
-                massCancel.nextListingIndex = session.findNextListingIndex(massCancel.nextListingIndex + 1, massCancel.sideMask);
+                massCancel.nextListingIndex =
+                        session.findNextListingIndex(massCancel.nextListingIndex + 1, massCancel.sideMask);
             } else if (massCancel.canceledCount == stepEndCount
                     || massCancel.nextListingIndex == state.auctions.running.listingIndex) {
                 return false;

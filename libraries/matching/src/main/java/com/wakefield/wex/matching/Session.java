@@ -1,15 +1,15 @@
 package com.wakefield.wex.matching;
 
-import com.wakefield.wex.matching.book.OrderExtensions;
-import com.wakefield.wex.matching.book.Order;
-import com.wakefield.wex.protocol.SideMasks;
 import com.wakefield.wex.matching.book.LatestIdIndex;
 import com.wakefield.wex.matching.book.NativeMemory;
+import com.wakefield.wex.matching.book.Order;
+import com.wakefield.wex.matching.book.OrderExtensions;
 import com.wakefield.wex.matching.book.OrderList;
 import com.wakefield.wex.matching.book.RecordPool;
 import com.wakefield.wex.matching.book.SparseOrderLists;
 import com.wakefield.wex.matching.sweep.SweepRateLimiter;
 import com.wakefield.wex.protocol.OrderFlags;
+import com.wakefield.wex.protocol.SideMasks;
 import com.wakefield.wex.protocol.attribute.Attribute;
 import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.control.SessionRules;

@@ -1,6 +1,5 @@
 package com.wakefield.wex.matching;
 
-import com.wakefield.wex.protocol.SideMasks;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
@@ -8,6 +7,7 @@ import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Requests;
+import com.wakefield.wex.protocol.SideMasks;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.attribute.Attribute;
 import com.wakefield.wex.protocol.attribute.Attributes;

@@ -75,7 +75,10 @@ class SideMaskMassCancelTest extends EngineFixture {
                 SELLER,
                 Action.ENTER,
                 ACME,
-                request -> request.orderId(++lastOrderId).side(Side.BUY).quantity(100).price(Prices.parse("9")));
+                request -> request.orderId(++lastOrderId)
+                        .side(Side.BUY)
+                        .quantity(100)
+                        .price(Prices.parse("9")));
     }
 
     private List<String> sendMassCancel(int sideMask) {

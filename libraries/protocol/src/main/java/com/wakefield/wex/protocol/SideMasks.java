@@ -21,11 +21,12 @@ public final class SideMasks {
 
     /** Returns the index of an order's bit. */
     public static int getSideIndex(boolean isBuy, ShortSale shortSale) {
-        return Integer.numberOfTrailingZeros(switch (shortSale) {
-            case NONE -> isBuy ? BUY : LONG_SELL;
-            case SHORT -> SHORT_SELL;
-            case EXEMPT -> EXEMPT_SELL;
-        });
+        return Integer.numberOfTrailingZeros(
+                switch (shortSale) {
+                    case NONE -> isBuy ? BUY : LONG_SELL;
+                    case SHORT -> SHORT_SELL;
+                    case EXEMPT -> EXEMPT_SELL;
+                });
     }
 
     public static boolean containsSide(int sideMask, int sideIndex) {

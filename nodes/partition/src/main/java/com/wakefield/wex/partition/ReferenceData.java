@@ -209,7 +209,8 @@ public record ReferenceData(ClusterConfig config, int partition, SessionRulesTab
 
     private static List<DirectBuffer> encodeSession(Account account, SessionRules rules) {
         return List.of(
-                ControlInputs.encodeSessionRules(account.session(), rules, account.protocol().isFix()),
+                ControlInputs.encodeSessionRules(
+                        account.session(), rules, account.protocol().isFix()),
                 ControlInputs.encodeMemberName(account.session(), account.member()));
     }
 

@@ -2,8 +2,6 @@ package com.wakefield.wex.matching.auction;
 
 import static com.wakefield.wex.matching.book.RecordPool.NULL;
 
-import com.wakefield.wex.matching.book.OrderExtensions;
-import com.wakefield.wex.protocol.SideMasks;
 import com.wakefield.wex.matching.MarketState;
 import com.wakefield.wex.matching.MassCancel;
 import com.wakefield.wex.matching.Matcher;
@@ -13,8 +11,10 @@ import com.wakefield.wex.matching.Session;
 import com.wakefield.wex.matching.book.Book;
 import com.wakefield.wex.matching.book.BookSide;
 import com.wakefield.wex.matching.book.Order;
+import com.wakefield.wex.matching.book.OrderExtensions;
 import com.wakefield.wex.matching.book.OrderList;
 import com.wakefield.wex.matching.book.OrderQueue;
+import com.wakefield.wex.protocol.SideMasks;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,6 @@
 package com.wakefield.wex.matching.book;
 
+import java.util.List;
 import com.wakefield.wex.matching.Request;
 import com.wakefield.wex.protocol.SideMasks;
 import com.wakefield.wex.protocol.attribute.Attributes;
@@ -18,7 +19,7 @@ import org.agrona.UnsafeApi;
  *     16   100  {@link Attributes}
  *    116     4  handle of a reserve order's slice, or 0
  *    120     4  the display quantity among the attributes, or -1
- *    124     1  the ordinal of the {@link ShortSale} among the attributes
+ *    124     1  the index of the {@link ShortSale} among the attributes
  * </pre>
  */
 public final class OrderExtensions {
@@ -32,7 +33,7 @@ public final class OrderExtensions {
     private static final int SLICE_OFFSET = 116;
     private static final int DISPLAY_QUANTITY_OFFSET = 120;
     private static final int SHORT_SALE_OFFSET = 124;
-    private static final ShortSale[] SHORT_SALES = ShortSale.values();
+    private static final List<ShortSale> SHORT_SALES = List.of(ShortSale.values());
 
     private final RecordPool records;
     private int count;
@@ -68,7 +69,7 @@ public final class OrderExtensions {
 
     private static ShortSale getShortSale(long order) {
         return Order.hasExtension(order)
-                ? SHORT_SALES[UnsafeApi.getByte(Order.getExtension(order) + SHORT_SALE_OFFSET)]
+                ? SHORT_SALES.get(UnsafeApi.getByte(Order.getExtension(order) + SHORT_SALE_OFFSET))
                 : ShortSale.NONE;
     }
 
@@ -103,7 +104,8 @@ public final class OrderExtensions {
                 attributes.getLength());
         UnsafeApi.putInt(extension + SLICE_OFFSET, RecordPool.NULL);
         UnsafeApi.putInt(extension + DISPLAY_QUANTITY_OFFSET, attributes.getDisplayQuantity());
-        UnsafeApi.putByte(extension + SHORT_SALE_OFFSET, (byte) attributes.getShortSale().ordinal());
+        UnsafeApi.putByte(
+                extension + SHORT_SALE_OFFSET, (byte) SHORT_SALES.indexOf(attributes.getShortSale()));
         Order.setExtension(order, extension);
         count++;
     }

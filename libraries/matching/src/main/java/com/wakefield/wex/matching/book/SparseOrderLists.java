@@ -3,8 +3,8 @@ package com.wakefield.wex.matching.book;
 import org.agrona.UnsafeApi;
 
 /**
- * One session's {@link OrderList} headers by list key, for only the lists that have orders. They are the
- * {@link Level} records of a {@link PriceTrie}, which start with such a header.
+ * One session's {@link OrderList} headers by list key, for only the lists that have orders. They are the {@link Level}
+ * records of a {@link PriceTrie}, which start with such a header.
  */
 public final class SparseOrderLists {
     /** For an order that is the only one in its list. */

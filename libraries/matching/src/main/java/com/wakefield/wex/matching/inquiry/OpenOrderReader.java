@@ -54,16 +54,16 @@ public final class OpenOrderReader {
                     ? session.getListKey(startOrder)
                     : -1;
             for (int sideIndex = 0; sideIndex < session.getSideCount(); sideIndex++) {
-            int listKey = session.getListKey(index, sideIndex);
-            int handle = listKey == startKey ? startHandle : session.getOldestOrder(listKey);
-            while (handle != RecordPool.NULL && listKey >= startKey) {
-                long order = state.orders.getAddress(handle);
-                if (destination.getCount() == maxCount) {
-                    return new Cursor(index, Order.getFirstOrderId(order));
+                int listKey = session.getListKey(index, sideIndex);
+                int handle = listKey == startKey ? startHandle : session.getOldestOrder(listKey);
+                while (handle != RecordPool.NULL && listKey >= startKey) {
+                    long order = state.orders.getAddress(handle);
+                    if (destination.getCount() == maxCount) {
+                        return new Cursor(index, Order.getFirstOrderId(order));
+                    }
+                    appendOrder(order, destination);
+                    handle = OrderList.getNext(order, Order.SESSION_LINKS_OFFSET);
                 }
-                appendOrder(order, destination);
-                handle = OrderList.getNext(order, Order.SESSION_LINKS_OFFSET);
-            }
             }
         }
         return new Cursor(0, 0);

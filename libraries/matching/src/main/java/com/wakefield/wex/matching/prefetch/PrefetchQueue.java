@@ -1,7 +1,7 @@
 package com.wakefield.wex.matching.prefetch;
 
-import com.wakefield.wex.matching.Session;
 import com.wakefield.wex.matching.MarketState;
+import com.wakefield.wex.matching.Session;
 import com.wakefield.wex.matching.book.Order;
 import com.wakefield.wex.matching.book.OrderList;
 import com.wakefield.wex.matching.book.RecordPool;

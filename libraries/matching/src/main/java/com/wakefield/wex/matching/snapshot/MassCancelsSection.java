@@ -32,7 +32,8 @@ final class MassCancelsSection implements SnapshotSection {
     @Override
     public void read(DataInput input, int formatVersion) throws IOException {
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
-            state.addUnfinishedMassCancel(MassCancel.read(input, formatVersion >= SnapshotCodec.RULES_5_FORMAT_VERSION));
+            state.addUnfinishedMassCancel(
+                    MassCancel.read(input, formatVersion >= SnapshotCodec.RULES_5_FORMAT_VERSION));
         }
     }
 

@@ -76,7 +76,9 @@ final class OrdersSection implements SnapshotSection {
         output.writeLong(session.lastReportSequence);
         output.writeBoolean(session.hasSideLists());
         output.writeInt(session.openOrderCount);
-        for (int listKey = session.findNextListKey(0); listKey != Session.NO_LIST; listKey = session.findNextListKey(listKey + 1)) {
+        for (int listKey = session.findNextListKey(0);
+                listKey != Session.NO_LIST;
+                listKey = session.findNextListKey(listKey + 1)) {
             int handle = session.getOldestOrder(listKey);
             while (handle != NULL) {
                 long order = state.orders.getAddress(handle);

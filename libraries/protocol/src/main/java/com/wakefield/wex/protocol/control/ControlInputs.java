@@ -88,7 +88,7 @@ public final class ControlInputs {
                         .maxOrderQuantity(rules.maxOrderQuantity())
                         .maxOrderNotional(rules.maxOrderNotional())
                         .selfTradePrevention(rules.selfTradePrevention())
-.cancelsBySide(Booleans.encode(cancelsBySide)));
+                        .cancelsBySide(Booleans.encode(cancelsBySide)));
     }
 
     public static DirectBuffer encodeMemberName(int session, String member) {

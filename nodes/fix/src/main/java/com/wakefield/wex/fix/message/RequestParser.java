@@ -1,6 +1,5 @@
 package com.wakefield.wex.fix.message;
 
-import com.wakefield.wex.protocol.SideMasks;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.MassCancelRequestTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.MassStatusReqTypeValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdTypeValues;
@@ -14,6 +13,7 @@ import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.MarketRules;
 import com.wakefield.wex.protocol.OrderFlags;
+import com.wakefield.wex.protocol.SideMasks;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.attribute.Attribute;
 import com.wakefield.wex.protocol.attribute.Attributes;
@@ -67,7 +67,7 @@ public final class RequestParser {
      * @param forwardsSideMasks whether the Side of a mass cancel becomes one of the {@link SideMasks}
      */
     public RequestParser(int tradingDay, LongPredicate isListed, boolean forwardsSideMasks) {
-this.forwardsSideMasks = forwardsSideMasks;
+        this.forwardsSideMasks = forwardsSideMasks;
         this.isListed = isListed;
         this.tradingDay = tradingDay;
     }

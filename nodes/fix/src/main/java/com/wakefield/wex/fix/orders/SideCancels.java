@@ -14,7 +14,8 @@ import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A session's unanswered mass cancels with a Side, in a journal of an earlier release. The shard cancels each covered order. An order belongs to the first mass cancel that covers it, and they finish in order.
+ * A session's unanswered mass cancels with a Side, in a journal of an earlier release. The shard cancels each covered
+ * order. An order belongs to the first mass cancel that covers it, and they finish in order.
  */
 public final class SideCancels {
     private final Map<Long, Progress> progressByRequestId = new LinkedHashMap<>();

@@ -97,8 +97,8 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
         this.limits = new ShardLimits(state, maxStateBytes);
         this.admission = new AdmissionControl(loop, replica, services.orderLimits());
         this.readScheduler = new ReadScheduler(loop, admission::isBatchExpired);
-        this.requestParser =
-                new RequestParser(day.tradingDay(), symbol -> getDirectory().isListed(symbol), state.forwardsSideMasks());
+        this.requestParser = new RequestParser(
+                day.tradingDay(), symbol -> getDirectory().isListed(symbol), state.forwardsSideMasks());
         this.directory = directory;
         this.counters = services.counters();
         this.blockLoader = services.blockLoader();

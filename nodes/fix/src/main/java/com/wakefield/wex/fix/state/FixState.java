@@ -151,8 +151,8 @@ public final class FixState implements StateMachine {
     }
 
     /**
-     * Returns whether the partitions run this journal's mass cancels with a Side. If it began in an earlier format, they
-     * may have short sales without their mark, so the {@link SideCancelProcessor} does.
+     * Returns whether the partitions run this journal's mass cancels with a Side. If it began in an earlier format,
+     * they may have short sales without their mark, so the {@link SideCancelProcessor} does.
      */
     public boolean forwardsSideMasks() {
         return !firstFormat.isBefore(FixFormat.V6);

@@ -2,7 +2,6 @@ package com.wakefield.wex.fix.state;
 
 import static java.util.Objects.requireNonNull;
 
-import com.wakefield.wex.protocol.SideMasks;
 import com.wakefield.wex.fix.message.FixReason;
 import com.wakefield.wex.fix.orders.ClOrdIdSet;
 import com.wakefield.wex.fix.orders.Order;
@@ -11,6 +10,7 @@ import com.wakefield.wex.fix.orders.SideCancels;
 import com.wakefield.wex.fix.orders.SideIndex;
 import com.wakefield.wex.fix.orders.UnsentCancels.Batch;
 import com.wakefield.wex.protocol.Booleans;
+import com.wakefield.wex.protocol.SideMasks;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.FixRequestInputDecoder;
@@ -23,7 +23,8 @@ import org.agrona.collections.LongArrayList;
 import org.agrona.collections.LongArrayQueue;
 
 /**
- * Runs the mass cancels with a Side, unless {@link FixState#forwardsSideMasks}; see {@link SideCancels}. Each method changes the selected pending request.
+ * Runs the mass cancels with a Side, unless {@link FixState#forwardsSideMasks}; see {@link SideCancels}. Each method
+ * changes the selected pending request.
  *
  * <p>A window of cancels bounds the work of an input. When an order closes, the next of its batch is canceled, or else
  * one of the oldest batch. So every batch has a cancel in flight, and a partition that is down stops only its own.
@@ -42,8 +43,9 @@ final class SideCancelProcessor {
 
     /** Returns whether {@code input} is a mass cancel with a Side that must never reach a partition. */
     static boolean isSideCancel(FixRequestInputDecoder input) {
-        return input.request().action() == Action.MASS_CANCEL && input.side() != 0
-&& SideMasks.decodeFlags(input.request().flags()) == SideMasks.ALL;
+        return input.request().action() == Action.MASS_CANCEL
+                && input.side() != 0
+                && SideMasks.decodeFlags(input.request().flags()) == SideMasks.ALL;
     }
 
     /** Returns whether {@code pending} cancels one order on behalf of such a mass cancel. */

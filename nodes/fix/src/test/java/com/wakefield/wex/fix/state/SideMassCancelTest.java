@@ -3,18 +3,9 @@ package com.wakefield.wex.fix.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
-import com.wakefield.wex.fix.TestExchange;
 import com.wakefield.wex.fix.TestInitiator;
-import com.wakefield.wex.protocol.codec.Action;
-import com.wakefield.wex.testsupport.SimulatedProcess;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** The partitions run a mass cancel with a Side. */
 class SideMassCancelTest extends SideMassCancelTestBase {

@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.fix.TestExchange;
 import com.wakefield.wex.fix.TestInitiator;
-import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -79,8 +77,6 @@ abstract class SideMassCancelTestBase {
         member.expectSilence();
     }
 
-
-
     @Test
     void shouldNotLetALaterOrderTradeWithACoveredOne() {
         int orderCount = 2_000;
@@ -131,7 +127,6 @@ abstract class SideMassCancelTestBase {
         member.expectMessage("35=r|531=0|" + expected);
     }
 
-
     /** Returns the number of pending requests after sending three mass cancels, one of which is a duplicate. */
     abstract int getOverlappingRequestCount();
 
@@ -165,7 +160,6 @@ abstract class SideMassCancelTestBase {
         member.expectSilence();
         assertThat(exchange.getFixState("fix-1").getPendingRequestCount()).isZero();
     }
-
 
     private TestInitiator startAndLogOn() {
         restartShard();

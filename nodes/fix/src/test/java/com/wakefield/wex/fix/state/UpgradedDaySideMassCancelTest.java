@@ -2,23 +2,16 @@ package com.wakefield.wex.fix.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.fix.FixGatewayNode;
 import com.wakefield.wex.fix.message.FixFormat;
 import com.wakefield.wex.protocol.Frame;
-import com.wakefield.wex.protocol.codec.FixStartDayInputEncoder;
-import org.agrona.MutableDirectBuffer;
-import com.wakefield.wex.fix.TestInitiator;
 import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.codec.FixStartDayInputEncoder;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** In a journal that an earlier release has begun, the shard cancels each covered order. */
 class UpgradedDaySideMassCancelTest extends SideMassCancelTestBase {
@@ -90,5 +83,4 @@ class UpgradedDaySideMassCancelTest extends SideMassCancelTestBase {
         member.expectMessage("150=4|54=2");
         member.expectMessage("35=r|533=2");
     }
-
 }

@@ -1,12 +1,12 @@
 package com.wakefield.wex.checker.reference;
 
-import com.wakefield.wex.protocol.codec.Side;
-import com.wakefield.wex.protocol.SideMasks;
 import com.wakefield.wex.protocol.MarketRules;
+import com.wakefield.wex.protocol.SideMasks;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.OrderInputDecoder;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.protocol.codec.Side;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;

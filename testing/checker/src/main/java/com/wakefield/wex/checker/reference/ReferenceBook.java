@@ -1,6 +1,5 @@
 package com.wakefield.wex.checker.reference;
 
-import java.util.function.Predicate;
 import com.wakefield.wex.checker.history.BookDigest;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.OrderFlags;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** One symbol's book, written for clarity. Its actions take requests that have passed validation. */

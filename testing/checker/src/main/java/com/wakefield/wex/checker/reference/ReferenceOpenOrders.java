@@ -1,6 +1,5 @@
 package com.wakefield.wex.checker.reference;
 
-import java.util.function.Predicate;
 import com.wakefield.wex.checker.history.Hashes;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The open orders of one reference book, by their sessions and IDs. */
@@ -78,7 +78,8 @@ final class ReferenceOpenOrders {
             sortedFirstIds = new TreeSet<>(KEY_ORDER);
             sortedFirstIds.addAll(ordersByFirstId.keySet());
         }
-        for (Key key : sortedFirstIds.subSet(new Key(session, afterId), false, new Key(session, Long.MAX_VALUE), true)) {
+        for (Key key :
+                sortedFirstIds.subSet(new Key(session, afterId), false, new Key(session, Long.MAX_VALUE), true)) {
             if (filter.test(ordersByFirstId.get(key))) {
                 return key.orderId();
             }

@@ -3,9 +3,9 @@ package com.wakefield.wex.simulator.fuzz;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.fix.connection.FixTls;
 import com.wakefield.wex.fix.connection.FixTransport;
-import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.testsupport.RawSocket;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.ByteConnection;
@@ -19,7 +19,9 @@ import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** A worker uses the TLS state of a FIX connection only during its first handshake, when no session can enable reads. */
+/**
+ * A worker uses the TLS state of a FIX connection only during its first handshake, when no session can enable reads.
+ */
 class TlsHandshakeTaskTest {
     private static final Endpoint ENDPOINT = new Endpoint("server", 9_000);
 
@@ -29,7 +31,8 @@ class TlsHandshakeTaskTest {
     @Test
     void shouldCloseAtARenegotiationInTheSameReadAsTheFirstMessage() throws SSLException {
         startServer();
-        RawSocket socket = new RawSocket(simulation.startProcess("member").getLoop().getNetwork().connect(ENDPOINT));
+        RawSocket socket = new RawSocket(
+                simulation.startProcess("member").getLoop().getNetwork().connect(ENDPOINT));
         FuzzTlsClient client = new FuzzTlsClient(socket, "TLSv1.2");
         for (int count = 0; count < 5; count++) {
             client.send(new byte[0]);
@@ -51,7 +54,8 @@ class TlsHandshakeTaskTest {
         loop.getNetwork()
                 .listen(
                         ENDPOINT,
-                        socket -> new FixTransport(loop, socket, new ArrivalEstimator(loop), tls, new DiscardingHandler()));
+                        socket -> new FixTransport(
+                                loop, socket, new ArrivalEstimator(loop), tls, new DiscardingHandler()));
     }
 
     private static final class DiscardingHandler implements ByteConnection.Handler {
