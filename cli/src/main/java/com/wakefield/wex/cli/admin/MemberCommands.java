@@ -1,5 +1,6 @@
 package com.wakefield.wex.cli.admin;
 
+import com.wakefield.wex.admin.Empty;
 import com.wakefield.wex.cli.admin.client.AdminClient;
 import com.wakefield.wex.cli.admin.client.MatcherStatuses;
 import com.wakefield.wex.cli.admin.client.Primaries;
@@ -14,10 +15,13 @@ import com.wakefield.wex.config.accounts.CredentialsFile;
 import com.wakefield.wex.config.accounts.DisabledMembersFile;
 import com.wakefield.wex.config.accounts.MemberRules;
 import com.wakefield.wex.config.accounts.MembersFile;
+import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.market.LostHistories;
 import com.wakefield.wex.config.market.MarketCommand;
 import com.wakefield.wex.config.market.MarketCommand.Action;
 import com.wakefield.wex.config.text.EnumNames;
 import com.wakefield.wex.config.text.Names;
+import com.wakefield.wex.fix.inquiry.FixInquiryService;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -50,11 +54,7 @@ final class MemberCommands {
         @Override
         protected void runCommand(AdminClient client) {
             ClusterConfig config = client.getConfig();
-            List<Integer> journaledSessions =
-                    MatcherStatuses.readBeforeAddingSessions(client).getStatuses().values().stream()
-                            .flatMap(status -> status.sessions().stream())
-                            .map(session -> session.session())
-                            .toList();
+            List<Integer> journaledSessions = readJournaledSessions(client);
             Consumer<ClusterDirectory> editor = draft -> {
                 Set<Integer> usedSessions = new HashSet<>(journaledSessions);
                 usedSessions.addAll(draft.loadConfig().removedSessions().keySet());
@@ -81,6 +81,26 @@ final class MemberCommands {
             }
             table.print(getOutput());
             printProgress("the passwords are in " + client.getDirectory().path().resolve(CredentialsFile.NAME));
+        }
+
+        /** A FIX shard's journal can be ahead of the partitions' after a promotion, and has drop copies too. */
+        private static List<Integer> readJournaledSessions(AdminClient client) {
+            List<Integer> sessions = new ArrayList<>();
+            MatcherStatuses.readBeforeAddingSessions(client)
+                    .getStatuses()
+                    .values()
+                    .forEach(status -> status.sessions().forEach(session -> sessions.add(session.session())));
+            ClusterConfig config = client.getConfig();
+            if (LostHistories.parse(client.getVersion().files()).includesDay(config.day())) {
+                client.callNodes(
+                                config.getNodes(NodeKind.FIX_GATEWAY),
+                                FixInquiryService.READ_HIGHEST_SESSION,
+                                new Empty())
+                        .replies()
+                        .values()
+                        .forEach(highest -> sessions.add(highest.session()));
+            }
+            return sessions;
         }
 
         private void addAccounts(List<Account> accounts, Set<Integer> usedSessions) {

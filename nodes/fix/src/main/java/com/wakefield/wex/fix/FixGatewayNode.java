@@ -22,6 +22,7 @@ import com.wakefield.wex.fix.session.GracePeriodClock;
 import com.wakefield.wex.fix.session.SessionServer;
 import com.wakefield.wex.fix.state.FixState;
 import com.wakefield.wex.fix.state.MemoryReserver;
+import com.wakefield.wex.fix.state.SessionState;
 import com.wakefield.wex.fix.state.StartDayInputs;
 import com.wakefield.wex.fix.store.BlockLoader;
 import com.wakefield.wex.protocol.codec.ReplicaRole;
@@ -154,9 +155,12 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
         return server != null
                 && directory.getAccounts().stream()
                         .filter(account -> account.protocol().isTrading())
-                        .map(account -> replica.getStateMachine().findSession(account.session()))
-                        .allMatch(session -> session == null
-                                || session.hasFinishedRecovery(recoveryNumber, config.getPartitionCount()));
+                        .allMatch(account -> {
+                            SessionState session = replica.getStateMachine().findSession(account.session());
+                            return session == null
+                                    || !directory.ownsSession(account, session)
+                                    || session.hasFinishedRecovery(recoveryNumber, config.getPartitionCount());
+                        });
     }
 
     @Override

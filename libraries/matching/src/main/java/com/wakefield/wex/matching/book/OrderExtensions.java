@@ -1,10 +1,10 @@
 package com.wakefield.wex.matching.book;
 
-import java.util.List;
 import com.wakefield.wex.matching.Request;
 import com.wakefield.wex.protocol.SideMasks;
 import com.wakefield.wex.protocol.attribute.Attributes;
 import com.wakefield.wex.protocol.attribute.ShortSale;
+import java.util.List;
 import org.agrona.UnsafeApi;
 
 /**
@@ -104,8 +104,7 @@ public final class OrderExtensions {
                 attributes.getLength());
         UnsafeApi.putInt(extension + SLICE_OFFSET, RecordPool.NULL);
         UnsafeApi.putInt(extension + DISPLAY_QUANTITY_OFFSET, attributes.getDisplayQuantity());
-        UnsafeApi.putByte(
-                extension + SHORT_SALE_OFFSET, (byte) SHORT_SALES.indexOf(attributes.getShortSale()));
+        UnsafeApi.putByte(extension + SHORT_SALE_OFFSET, (byte) SHORT_SALES.indexOf(attributes.getShortSale()));
         Order.setExtension(order, extension);
         count++;
     }

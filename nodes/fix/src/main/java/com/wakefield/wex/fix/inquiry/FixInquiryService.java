@@ -1,5 +1,6 @@
 package com.wakefield.wex.fix.inquiry;
 
+import com.wakefield.wex.admin.Empty;
 import com.wakefield.wex.admin.Operation;
 import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.admin.OperationRegistry;
@@ -17,8 +18,15 @@ public final class FixInquiryService {
     public static final Operation<OrderIds, ClOrdIdList> READ_CL_ORD_IDS =
             new Operation<>("read-cl-ord-ids", OrderIds.class, ClOrdIdList.class);
 
+    /** Unlike the others, any node answers this, from the entries that it has applied. */
+    public static final Operation<Empty, HighestSession> READ_HIGHEST_SESSION =
+            new Operation<>("read-highest-fix-session", Empty.class, HighestSession.class);
+
     /** Bounds the time that one request takes from the event loop. */
     public static final int MAX_ORDER_COUNT = 1_024;
+
+    /** {@code session} is 0 if the journal has none. */
+    public record HighestSession(int session) {}
 
     /** Names open orders. */
     public record OrderIds(int tradingDay, int session, List<Long> firstOrderIds) {}
@@ -35,6 +43,10 @@ public final class FixInquiryService {
     }
 
     public void registerOperations(OperationRegistry registry) {
+        registry.register(
+                READ_HIGHEST_SESSION,
+                (operator, request) ->
+                        new HighestSession(replica.getStateMachine().getHighestSession()));
         registry.register(READ_CL_ORD_IDS, (operator, request) -> {
             if (request.firstOrderIds().size() > MAX_ORDER_COUNT) {
                 throw new OperationException("firstOrderIds has more than " + MAX_ORDER_COUNT + " elements");

@@ -10,6 +10,7 @@ import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.config.directory.SymbolDirectory;
+import com.wakefield.wex.fix.state.SessionState;
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.transport.Credentials;
@@ -105,6 +106,15 @@ public final class FixDirectory {
             throw new ProtocolException("this session must connect to one of " + config.getFixEndpoints(account));
         }
         return account;
+    }
+
+    /**
+     * Returns whether {@code session} is that of {@code account}. After a promotion, the journal can have an account
+     * that the configuration has lost, and whose number it has assigned again.
+     */
+    public boolean ownsSession(Account account, SessionState session) {
+        return session.getMemberId() == getRules(account).getMemberId()
+                && session.isDropCopy() != account.protocol().isTrading();
     }
 
     boolean isInShard(Account account) {

@@ -280,6 +280,11 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     /** Returns the session of {@code account}, as which {@code connection} has authenticated. */
     ActiveSession openSession(Account account, FixConnection connection) {
         unauthenticated.remove(connection);
+        SessionState sessionState = state.findSession(account.session());
+        if (sessionState != null && !directory.ownsSession(account, sessionState)) {
+            throw new ProtocolException("session " + account.session()
+                    + " has had another member or protocol today; add an account with 'wex admin add-member'");
+        }
         ActiveSession session = sessions.get(account.session());
         if (session == null && !loop.getNetwork().tryReserveDescriptor()) {
             throw new ProtocolException(NO_DESCRIPTOR_TEXT);
@@ -378,7 +383,10 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
 
             if (session == null && directory.isInShard(account)) {
                 inputs.appendAccount(account, directory.getRules(account).getMemberId());
-            } else if (session != null && session.getLoginNumber() > 0 && !sessions.containsKey(account.session())) {
+            } else if (session != null
+                    && session.getLoginNumber() > 0
+                    && directory.ownsSession(account, session)
+                    && !sessions.containsKey(account.session())) {
                 if (loop.getNetwork().tryReserveDescriptor()) {
                     activateSession(account);
                 } else {

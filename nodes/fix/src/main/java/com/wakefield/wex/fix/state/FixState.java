@@ -167,6 +167,11 @@ public final class FixState implements StateMachine {
         return sessionsById.get(session);
     }
 
+    /** Returns the highest session of the journal, or 0. */
+    public int getHighestSession() {
+        return sessions.stream().mapToInt(SessionState::getSession).max().orElse(0);
+    }
+
     public long getNativeMemoryBytes() {
         return arena.getUsedBytes();
     }
@@ -400,9 +405,11 @@ public final class FixState implements StateMachine {
         backdateDayStart(receiver, payload);
         reports.setFollowsRestart(requireNonNull(findSession(receiver)).restarts.followsRestart(payload));
         SessionState source = payload.session() == receiver ? null : findSession(payload.session());
-        // The source is behind only if it was created after the drop copy had begun to read it.
+        // The source is behind only if it was created after the drop copy had begun to read it. It is another member's
+        // only if its account was lost, and a native one has got its number.
         if (source == null
                 || format.isBefore(FixFormat.V4)
+                || (!format.isBefore(FixFormat.V6) && !source.dropCopies.contains(findSession(receiver)))
                 || source.getLastSequence(payload)
                         < requireNonNull(findSession(receiver)).getLastSequence(payload)) {
             reports.onReport(selectSession(receiver), payload);

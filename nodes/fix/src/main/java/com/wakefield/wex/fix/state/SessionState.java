@@ -122,6 +122,10 @@ public final class SessionState {
         return identity.session();
     }
 
+    public long getMemberId() {
+        return identity.memberId();
+    }
+
     public boolean isDropCopy() {
         return getIdentity().isDropCopy();
     }
