@@ -16,6 +16,8 @@ A request does not say which reports its sender has read.
 | Reopen the shares | Total less CumQty | 1,000 open shares for the first member: this bug |
 | Restate OrderQty as 100 | Total less CumQty | The same |
 | Restate OrderQty as 100 | Total less CumQty and the broken shares | Safe, but the replace for 1,000 is confirmed with OrderQty 100, and each later one is lowered too |
+| Restate OrderQty as 100, and send a TestRequest | Refused until its Heartbeat | That shows only what the member's engine has read. Its application can still have queued the first member's replace |
+| Keep the broken shares in CumQty | Total less CumQty | The sum holds, but the member's position is wrong |
 | **Keep OrderQty** | Total less CumQty and the broken shares | Safe, and each confirmation repeats its request. LeavesQty is right |
 
 **Test.** `TradeBreakTest.shouldTellBothMembersAndReopenNoOrder`.

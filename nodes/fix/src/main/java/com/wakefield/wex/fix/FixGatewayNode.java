@@ -77,6 +77,7 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
     private FixDirectory directory;
     private @Nullable SessionServer server;
     private long deliveredPosition;
+    private long dayKnownSinceNs = Long.MAX_VALUE;
 
     public FixGatewayNode(
             EventLoop loop, Disk disk, StartConditions conditions, ClusterConfig config, NodeConfig node) {
@@ -219,6 +220,10 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
 
     private int doWork(long nowNs) {
         memoryReserver.poll();
+        if (dayKnownSinceNs == Long.MAX_VALUE
+                && replica.getStateMachine().getDay().tradingDay() != 0) {
+            dayKnownSinceNs = nowNs;
+        }
         return applyAndSend(nowNs) + replica.getFollowerServer().doWork();
     }
 
@@ -257,7 +262,8 @@ public final class FixGatewayNode implements ManagedNode, ReplicatedNode {
                         directory,
                         day,
                         maxStateBytes,
-                        new SessionServer.NodeServices(counters, blockLoader, orderLimits, gracePeriodClock));
+                        new SessionServer.NodeServices(
+                                counters, blockLoader, orderLimits, gracePeriodClock, dayKnownSinceNs));
             } else if (replica.getServingRole() == ReplicaRole.BACKUP) {
                 replica.getStateMachine().setListener(gracePeriodClock);
             }

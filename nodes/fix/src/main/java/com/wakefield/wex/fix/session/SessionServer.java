@@ -49,7 +49,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     private final EventLoop loop;
     private final Replica<FixState> replica;
     private final FixState state;
-    private final long startNs;
+    private final long dayKnownSinceNs;
     private final InputWriter inputs;
     private final ShardLimits limits;
 
@@ -74,12 +74,13 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
     private final MessageReader reader = new MessageReader();
     private FixDirectory directory;
 
-    /** What a node keeps across its epochs. */
+    /** What a node keeps across its epochs. By the monotonic time {@code dayKnownSinceNs}, the day had started. */
     public record NodeServices(
             FixCounters counters,
             BlockLoader blockLoader,
             OrderLimits orderLimits,
-            GracePeriodClock gracePeriodClock) {}
+            GracePeriodClock gracePeriodClock,
+            long dayKnownSinceNs) {}
 
     /** Call this on becoming the serving primary, when every entry is applied. Starts the day if it is new. */
     public SessionServer(
@@ -92,7 +93,7 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
         this.loop = loop;
         this.replica = replica;
         this.state = replica.getStateMachine();
-        this.startNs = loop.getNowNs();
+        this.dayKnownSinceNs = Math.min(services.dayKnownSinceNs(), loop.getNowNs());
         this.inputs = new InputWriter(replica);
         this.limits = new ShardLimits(state, maxStateBytes);
         this.admission = new AdmissionControl(loop, replica, services.orderLimits());
@@ -301,9 +302,9 @@ public final class SessionServer implements FixState.Listener, AutoCloseable {
         scheduledSenders.add(sender);
     }
 
-    /** Returns the age of the trading day. A step of the wall clock cannot make it less than this server's. */
+    /** Returns the age of the trading day. A wall clock that is behind cannot make it less than this node has seen. */
     long getDayAgeNs() {
-        return Math.max(loop.getClock().getWallClockNs() - state.getDayStartNs(), loop.getNowNs() - startNs);
+        return Math.max(loop.getClock().getWallClockNs() - state.getDayStartNs(), loop.getNowNs() - dayKnownSinceNs);
     }
 
     EventLoop getLoop() {

@@ -245,6 +245,18 @@ class RecoveryNoticeTest {
     }
 
     @Test
+    void shouldNotCallAnOrderFilledThatIsReplacedToBelowItsBrokenShares() {
+        createSessions();
+        applyReport(TRADER, 1, ReportType.ACCEPTED, 100, 100);
+        applyReport(TRADER, 2, ReportType.FILLED, 30, 70);
+        applyReport(TRADER, 3, ReportType.BROKEN, 30, 70);
+
+        applyReport(TRADER, 4, ReportType.REPLACED, 20, 0);
+
+        assertThat(formatLastMessage(TRADER)).contains("|150=5|39=4|", "|151=0|14=0|");
+    }
+
+    @Test
     void shouldRequireAResetOfASessionThatIsCreatedAfterARestore() throws IOException {
         shard.applyInput(Frame.allocate(new FixRestoreInputEncoder()));
         shard.restoreSnapshot(shard.writeSnapshot());
