@@ -21,8 +21,6 @@ import org.junit.jupiter.api.Test;
 
 /** Opens the cluster directories that the releases wrote; see create-fixture.sh. */
 class MigrationIT extends SystemTestBase {
-    private static final Path FIXTURES = Path.of("src/test/fixtures");
-
     @Test
     void shouldOpenEverythingThatTheReleaseStoredAlthoughTheMigrationIsInterrupted() throws IOException {
         extractFixture("first-release.tar.zst", 3000);
@@ -80,19 +78,8 @@ class MigrationIT extends SystemTestBase {
     }
 
     private void extractFixture(String fileName, int basePort) throws IOException {
-        Path tarFile = workingDirectory.resolve("fixture.tar");
-        try (InputStream input = new ZstdInputStream(Files.newInputStream(FIXTURES.resolve(fileName)))) {
-            Files.copy(input, tarFile);
-        }
-        Programs.runCommand(new ProcessBuilder("tar", "-xf", tarFile.toString()).directory(workingDirectory.toFile()));
-        Files.delete(tarFile);
-        int portOffset = reservePorts() - basePort;
-        Path clusterFile = workingDirectory.resolve("D/cluster.toml");
-        TextFiles.write(
-                clusterFile,
-                Pattern.compile("\\b" + basePort / 100 + "\\d\\d\\b")
-                        .matcher(TextFiles.read(clusterFile))
-                        .replaceAll(port -> Integer.toString(Integer.parseInt(port.group()) + portOffset)));
+        ReleaseFixtures.extractArchive(fileName, workingDirectory);
+        ReleaseFixtures.replacePorts(workingDirectory.resolve("D/cluster.toml"), basePort, reservePorts());
     }
 
     private void interruptMigration() {
