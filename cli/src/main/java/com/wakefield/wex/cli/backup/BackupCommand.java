@@ -45,7 +45,11 @@ import picocli.CommandLine.Option;
 public final class BackupCommand extends AdminSubcommand {
     private static final long PROGRESS_INTERVAL_NS = SECONDS.toNanos(10);
 
-    @Option(names = "--output", required = true, paramLabel = "B", description = "A new or empty directory, or that of an interrupted backup.")
+    @Option(
+            names = "--output",
+            required = true,
+            paramLabel = "B",
+            description = "A new or empty directory, or that of an interrupted backup.")
     private Path outputPath;
 
     @Override

@@ -94,7 +94,8 @@ public final class FindOrderCommand extends InquiryCommand {
         if (history.isIncomplete()) {
             throw new IllegalStateException("the answer is incomplete; the warnings name what was not searched");
         }
-        if (!warnings.isEmpty()) {
+        // Refusals that only a node's memory or its journal's end had are no part of an earlier day's record.
+        if (!warnings.isEmpty() && (events.isEmpty() || records instanceof LiveRecords)) {
             throw new PartialAnswerException("the answer has every event that took effect, but may lack refusals");
         }
         if (events.isEmpty()) {

@@ -75,10 +75,7 @@ class InquiryIT extends SystemTestBase {
                 .extracting(Listing::symbol, Listing::partition)
                 .containsExactly(tuple("ACME", otherPartition));
         assertThat(readEvents("--order-id " + orderId)).isEmpty();
-        String pastEvents = startWex(
-                        "admin find-order --dir D --json --member member-1 --order-id " + orderId + " --day " + date)
-                .expectPartialAnswer();
-        assertThat(parseRows(pastEvents, "events", "request", "report", "reason", "quantity"))
+        assertThat(readEvents("--order-id " + orderId + " --day " + date))
                 .containsExactly("enter accepted null 50", "null canceled market_closed 50");
         expectHistoryAndTrades(config.tradingDay(), clOrdId, " --day " + date);
         startWex("admin find-order --dir D --member member-1 --order-id 1234567 --day " + date)
@@ -153,11 +150,7 @@ class InquiryIT extends SystemTestBase {
     }
 
     private List<String> readRows(String command, String listName, String... fieldNames) {
-        return parseRows(runWex("admin " + command + " --dir D --json"), listName, fieldNames);
-    }
-
-    private List<String> parseRows(String json, String listName, String... fieldNames) {
-        return parseJson(json)
+        return parseJson(runWex("admin " + command + " --dir D --json"))
                 .get(listName)
                 .valueStream()
                 .map(row -> Stream.of(fieldNames)

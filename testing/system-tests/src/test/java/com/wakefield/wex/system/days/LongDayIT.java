@@ -87,8 +87,7 @@ class LongDayIT extends SystemTestBase {
         Path exportFile =
                 workingDirectory.resolve(runWex("admin export-trades" + options).strip());
         String expectedTrades = Files.readString(exportFile);
-        String expectedEvents =
-                startWex("admin find-order --order-id " + orderId + options).expectPartialAnswer();
+        String expectedEvents = runWex("admin find-order --order-id " + orderId + options);
         Path outputLog = workingDirectory.resolve("D/data/" + tradingDay + "/replica-0-0/output-0000000000000000.log");
         try (FileChannel file = FileChannel.open(outputLog, StandardOpenOption.WRITE)) {
             file.truncate(file.size() / 2);
@@ -99,8 +98,7 @@ class LongDayIT extends SystemTestBase {
 
         assertThat(exportFile).content().isEqualTo(expectedTrades);
         Files.delete(outputLog);
-        assertThat(startWex("admin find-order --order-id " + orderId + options).expectPartialAnswer())
-                .isEqualTo(expectedEvents);
+        assertThat(runWex("admin find-order --order-id " + orderId + options)).isEqualTo(expectedEvents);
     }
 
     private static void deleteOutputLogs(Path directory) throws IOException {

@@ -2,20 +2,15 @@ package com.wakefield.wex.system.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.github.luben.zstd.ZstdInputStream;
 import com.wakefield.wex.config.text.TextFiles;
 import com.wakefield.wex.system.NodeLogs;
-import com.wakefield.wex.system.Programs;
 import com.wakefield.wex.system.SystemTestBase;
 import com.wakefield.wex.system.WexProcess;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 

@@ -1,8 +1,8 @@
 package com.wakefield.wex.system.storage;
 
-import com.wakefield.wex.system.Programs;
 import com.github.luben.zstd.ZstdInputStream;
 import com.wakefield.wex.config.text.TextFiles;
+import com.wakefield.wex.system.Programs;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -30,6 +30,7 @@ final class ReleaseFixtures {
                 file,
                 Pattern.compile("\\b" + oldBasePort / 100 + "\\d\\d\\b")
                         .matcher(TextFiles.read(file))
-                        .replaceAll(port -> Integer.toString(Integer.parseInt(port.group()) + newBasePort - oldBasePort)));
+                        .replaceAll(
+                                port -> Integer.toString(Integer.parseInt(port.group()) + newBasePort - oldBasePort)));
     }
 }

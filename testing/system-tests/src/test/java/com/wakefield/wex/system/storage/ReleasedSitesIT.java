@@ -19,7 +19,8 @@ class ReleasedSitesIT extends SystemTestBase {
     private static final int BASE_PORT = 17_300;
     private static final String PAST_DAY = "20270110";
     private static final String CURRENT_DAY = "20270113";
-    private static final String CLOSING_FILL = "filled session=3 order_id=3 symbol=IDLE side=buy quantity=50 price=30.05";
+    private static final String CLOSING_FILL =
+            "filled session=3 order_id=3 symbol=IDLE side=buy quantity=50 price=30.05";
 
     @BeforeEach
     void extractFixture() throws IOException {

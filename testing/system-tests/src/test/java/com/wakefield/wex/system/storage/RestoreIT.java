@@ -117,7 +117,7 @@ class RestoreIT extends DisasterTestBase {
         runWex("admin next-day --dir D " + date.plusDays(1));
         String inquiry = "admin find-order --dir D --order-id 1 --day " + date + " --member "
                 + loadClusterConfig().accounts().get(0).member();
-        assertThat(startWex(inquiry).expectPartialAnswer()).contains(voidMatchId);
+        assertThat(runWex(inquiry)).contains(voidMatchId);
 
         restoreInPlace("newer");
 
@@ -125,7 +125,7 @@ class RestoreIT extends DisasterTestBase {
         String matchId = tradeOnNextDay(date, 7);
         assertThat(loadClusterConfig().getFirstRecoveryNumber()).isGreaterThan(voidNumber);
         runWex("admin next-day --dir D " + date.plusDays(1));
-        assertThat(startWex(inquiry).expectPartialAnswer()).contains(matchId).doesNotContain(voidMatchId);
+        assertThat(runWex(inquiry)).contains(matchId).doesNotContain(voidMatchId);
     }
 
     @Test
