@@ -24,4 +24,4 @@ test=simulator.site.PromotionOverlapTest#shouldNotCommitAfterASwitchBack \
   'conflict = oldSite.abortPromotion();' 'conflict = Optional.empty();'
 test=simulator.site.PromotionLossTest#shouldTradeOnWhenTheOldSiteReturnsWithItsOwnBeginningOfTheDay \
   define_mutation follow-with-another-beginning-of-the-day SiteData \
-  'orElse(firstRecoveryNumber) != firstRecoveryNumber' 'isPresent() && false'
+  'isStandby ? storedNumber != firstRecoveryNumber :' 'isStandby ? false :'

@@ -54,7 +54,6 @@ record Restore(BackupDirectory backup, RestoreTarget target, ClusterFile cluster
         }
     }
 
-    /** The revision is the current time, so that no surviving host has a newer one. */
     private void writeReferenceData(ConfigFiles files) {
         Map<String, String> texts = new HashMap<>(files.textsByName());
         // A rehearsal must not follow or replace the real second site.

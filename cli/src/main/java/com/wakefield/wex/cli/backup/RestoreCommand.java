@@ -162,7 +162,11 @@ public final class RestoreCommand implements Callable<Integer> {
             nodes = NodePlanner.planNodes(
                     NodeCounts.of(nodes), hosts, basePort == null ? NodePlanner.findLowestPort(nodes) : basePort);
         }
-        return stored.withNodes(nodes).withDataRoot(local.dataRoot()).withArchiveRoot(Optional.empty());
+        long lastRestoreTimeMs = Math.max(stored.restoreTimeMs(), local.restoreTimeMs());
+        return stored.withRestoreTimeMs(Math.max(lastRestoreTimeMs + 1, System.currentTimeMillis()))
+                .withNodes(nodes)
+                .withDataRoot(local.dataRoot())
+                .withArchiveRoot(Optional.empty());
     }
 
     /** It would be a peer of the restored replicas. */

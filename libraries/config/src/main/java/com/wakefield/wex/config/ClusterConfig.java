@@ -275,6 +275,10 @@ public record ClusterConfig(
 
     /** Returns the recovery number whose ranges the day starts in. It is 0 unless the date has begun before. */
     public int getFirstRecoveryNumber() {
+        return findFirstRecoveryNumber(startOfDayCommands);
+    }
+
+    static int findFirstRecoveryNumber(List<MarketCommand> startOfDayCommands) {
         return startOfDayCommands.stream()
                 .filter(command -> command.action() == MarketCommand.Action.RENUMBER)
                 .mapToInt(command -> Integer.parseInt(command.target()))

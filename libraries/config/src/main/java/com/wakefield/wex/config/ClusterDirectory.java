@@ -18,6 +18,7 @@ import com.wakefield.wex.config.cluster.NodeCounts;
 import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.config.market.Listing;
 import com.wakefield.wex.config.market.Listings;
+import com.wakefield.wex.config.market.MarketCommand;
 import com.wakefield.wex.config.market.RenamedSymbolsFile;
 import com.wakefield.wex.config.market.StartOfDayFile;
 import com.wakefield.wex.config.market.SymbolsFile;
@@ -138,17 +139,21 @@ public record ClusterDirectory(Path path, ClusterFile clusterFile) {
     private ClusterConfig loadConfigWith(Path filesPath, List<Account> accounts) {
         int partitionCount = NodeCounts.of(getNodes()).partitions();
         ClusterDay day = readDay();
+        List<MarketCommand> startOfDayCommands = StartOfDayFile.read(filesPath.resolve(StartOfDayFile.NAME));
+        // A lost cluster may have begun the same day, and its nodes' saved entries would halt this one's replicas.
+        int recoveryNumber = ClusterConfig.findFirstRecoveryNumber(startOfDayCommands);
         return new ClusterConfig(
                 day,
                 clusterFile.settings(),
                 getNodes(),
                 SymbolsFile.readAssigned(filesPath.resolve(SymbolsFile.NAME), partitionCount),
                 accounts,
-                deriveSecret("wex-day-" + day.formatClusterId() + "-" + day.dayCounter() + "-" + day.tradingDay()),
+                deriveSecret("wex-day-" + day.formatClusterId() + "-" + day.dayCounter() + "-" + day.tradingDay()
+                        + (recoveryNumber == 0 ? "" : "-" + recoveryNumber)),
                 clusterFile.tls(),
                 MembersFile.read(filesPath.resolve(MembersFile.NAME), accounts),
                 RemovedSessionsFile.read(filesPath, accounts),
-                StartOfDayFile.read(filesPath.resolve(StartOfDayFile.NAME)),
+                startOfDayCommands,
                 RenamedSymbolsFile.read(filesPath),
                 ConfigFiles.readRevision(filesPath));
     }

@@ -53,6 +53,8 @@ public record ConfigFiles(long revision, Map<String, String> textsByName) {
     private static final Pattern DATA_ROOT_LINE = Pattern.compile("(?m)^\\h*[\"']?data_root[\"']?\\h*=.*\\R");
     private static final Pattern DAY_COUNTER_LINE =
             Pattern.compile("(?m)^\\h*[\"']?day_counter[\"']?\\h*=\\h*(\\d{1,9})\\b");
+    private static final Pattern RESTORE_TIME_LINE =
+            Pattern.compile("(?m)^\\h*[\"']?restore_time_ms[\"']?\\h*=\\h*(\\d{1,15})\\b");
     private static final Pattern CLUSTER_ID_LINE =
             Pattern.compile("(?m)^\\h*[\"']?cluster_id[\"']?\\h*=\\h*[\"'](\\p{XDigit}{16})");
     private static final Set<String> SECRET_NAMES = Set.of(CredentialsFile.NAME, OperatorsFile.NAME);
@@ -164,8 +166,11 @@ public record ConfigFiles(long revision, Map<String, String> textsByName) {
 
     private static ConfigOrdinal parseOrdinal(String clusterText, long revision) {
         Matcher line = DAY_COUNTER_LINE.matcher(clusterText);
+        Matcher restoreLine = RESTORE_TIME_LINE.matcher(clusterText);
         return new ConfigOrdinal(
-                line.find() ? Integer.parseInt(line.group(1)) : ConfigOrdinal.NONE.dayCounter(), revision);
+                restoreLine.find() ? Long.parseLong(restoreLine.group(1)) : 0,
+                line.find() ? Integer.parseInt(line.group(1)) : ConfigOrdinal.NONE.dayCounter(),
+                revision);
     }
 
     private static Optional<String> tryReadSharedText(Path file) {

@@ -22,7 +22,7 @@ import org.agrona.IoUtil;
 final class PublishedCopies {
     static final String DIRECTORY_NAME = "config.published";
 
-    private static final Pattern COPY_NAME = Pattern.compile("(\\d{1,9})-(\\d{1,18})");
+    private static final Pattern COPY_NAME = Pattern.compile("(?:(\\d{1,15})-)?(\\d{1,9})-(\\d{1,18})");
 
     private final Path path;
 
@@ -36,7 +36,10 @@ final class PublishedCopies {
                 .stream()
                         .map(COPY_NAME::matcher)
                         .filter(Matcher::matches)
-                        .map(name -> new ConfigOrdinal(Integer.parseInt(name.group(1)), Long.parseLong(name.group(2))))
+                        .map(name -> new ConfigOrdinal(
+                                name.group(1) == null ? 0 : Long.parseLong(name.group(1)),
+                                Integer.parseInt(name.group(2)),
+                                Long.parseLong(name.group(3))))
                         .sorted()
                         .toList();
     }
@@ -47,7 +50,8 @@ final class PublishedCopies {
     }
 
     Path getPath(ConfigOrdinal ordinal) {
-        return path.resolve(ordinal.dayCounter() + "-" + ordinal.revision());
+        String prefix = ordinal.restoreTimeMs() == 0 ? "" : ordinal.restoreTimeMs() + "-";
+        return path.resolve(prefix + ordinal.dayCounter() + "-" + ordinal.revision());
     }
 
     /** Applies {@code reader} to the newest copy, and again if that was replaced meanwhile. */

@@ -51,7 +51,8 @@ class ClusterDirectoryTest {
                         Optional.of(Path.of("cold")),
                         SETTINGS,
                         NODES,
-                        TlsSettings.NONE)
+                        TlsSettings.NONE,
+                        1_799_000_000_000L)
                 .write(root.resolve(ClusterFile.NAME));
 
         assertThat(ClusterDirectory.open(root).findArchiveDirectory(NODES.get(0)))

@@ -17,6 +17,8 @@ import com.wakefield.wex.config.cluster.NodeCounts;
 import com.wakefield.wex.config.cluster.NodePlanner;
 import com.wakefield.wex.config.market.Listing;
 import com.wakefield.wex.config.market.Listings;
+import com.wakefield.wex.config.market.MarketCommand;
+import com.wakefield.wex.config.market.StartOfDayFile;
 import com.wakefield.wex.config.market.SymbolsFile;
 import com.wakefield.wex.config.text.TextFiles;
 import java.io.IOException;
@@ -30,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConfigStoreTest {
     private static final int DAY = 2027_01_08;
@@ -112,6 +115,37 @@ class ConfigStoreTest {
         assertThat(pastDay.loadConfig()).isEqualTo(original.config());
         assertThat(pastDay.getDataRoot().normalize()).isEqualTo(path.resolve("data/20270108"));
         assertThat(nextDay.config().clusterSecret())
+                .isNotEqualTo(original.config().clusterSecret());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void shouldPreferARestoredDayToTheLaterOneOfTheLostCluster(boolean isCopiedOverTheDirectory) {
+        ClusterFile file = original.directory().clusterFile();
+        ConfigFiles lostFiles = addMemberRow(1, "member-1")
+                .withClusterFile(file.withDay(file.day().createNextDay(DAY + 1)));
+        store.installFiles(lostFiles);
+        ConfigFiles restoredFiles =
+                new ConfigFiles(2, original.files().textsByName()).withClusterFile(file.withRestoreTimeMs(2));
+
+        if (isCopiedOverTheDirectory) {
+            restoredFiles.write(path);
+        } else {
+            store.storeFiles(restoredFiles);
+        }
+
+        assertThat(store.loadPublishedVersion().config().day()).isEqualTo(file.day());
+        store.storeFiles(restoredFiles);
+        assertThat(store.installFiles(lostFiles).files()).isEqualTo(restoredFiles);
+        assertThat(store.loadVersion().files()).isEqualTo(restoredFiles);
+    }
+
+    @Test
+    void shouldNotLetTheNodesOfTwoBeginningsOfOneDayConnect() {
+        StartOfDayFile.write(
+                path.resolve(StartOfDayFile.NAME), List.of(new MarketCommand(MarketCommand.Action.RENUMBER, "7")));
+
+        assertThat(store.loadVersion().config().clusterSecret())
                 .isNotEqualTo(original.config().clusterSecret());
     }
 

@@ -381,6 +381,7 @@ final class NodeRunner {
         }
         version = newVersion;
         hasEnded = !newVersion.config().day().equals(startConfig.day())
+                || newVersion.config().getFirstRecoveryNumber() != startConfig.getFirstRecoveryNumber()
                 || newVersion.getSiteRole() != siteRole
                 || findSameNode(newVersion, nodeConfig).isEmpty();
         hasNewGeneration = findSameNode(newVersion, nodeConfig)

@@ -7,7 +7,6 @@ import com.wakefield.wex.config.PastDays;
 import com.wakefield.wex.config.SiteFile;
 import com.wakefield.wex.config.cluster.ClusterDay;
 import com.wakefield.wex.config.cluster.NodeConfig;
-import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.config.text.InputException;
 import com.wakefield.wex.config.text.Names;
 import com.wakefield.wex.fix.FixGatewayNode;
@@ -134,12 +133,11 @@ public final class NodeServer {
         switch (node.kind()) {
             case REPLICA -> directory.prepareForReplica(identity, ReplicaNode::findJournalOrigin);
             case FIX_GATEWAY -> directory.prepareForReplica(identity, FixGatewayNode::findJournalOrigin);
+            case PUBLISHER -> SiteData.preparePublisherDirectory(directory, version, identity);
             default -> directory.prepareForDerivedData(identity);
         }
         if (node.kind().isReplicated()) {
             SiteData.prepareDirectory(directory, version, new SystemClock().getWallClockNs());
-        } else if (node.kind() == NodeKind.PUBLISHER) {
-            SiteData.recordRecoveryNumber(directory.directory(), version);
         }
     }
 

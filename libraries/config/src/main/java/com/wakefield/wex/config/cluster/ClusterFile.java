@@ -16,6 +16,7 @@ import org.tomlj.Toml;
  * @param lastTradedDay the latest earlier day that had orders, as YYYYMMDD, or 0 if none is known
  * @param dataRoot the parent of the nodes' data directories; a relative path starts at the cluster directory
  * @param archiveRoot the parent of the directories that replicas move compressed segments to, resolved likewise
+ * @param restoreTimeMs when the cluster was last restored from a backup, or 0
  */
 public record ClusterFile(
         ClusterDay day,
@@ -24,10 +25,12 @@ public record ClusterFile(
         Optional<Path> archiveRoot,
         ClusterSettings settings,
         List<NodeConfig> nodes,
-        TlsSettings tls) {
+        TlsSettings tls,
+        long restoreTimeMs) {
     public static final String NAME = "cluster.toml";
     public static final Path DEFAULT_DATA_ROOT = Path.of("data");
 
+    private static final long MAX_RESTORE_TIME_MS = 999_999_999_999_999L;
     private static final int VERSION = 2;
     private static final int VERSION_WITHOUT_IDENTITY = 1;
     private static final Pattern VERSION_1_LINE = Pattern.compile("(?m)^\\h*[\"']?version[\"']?\\h*=\\h*1\\b.*\\R");
@@ -45,7 +48,8 @@ public record ClusterFile(
                 Optional.empty(),
                 settings,
                 nodes,
-                TlsSettings.NONE);
+                TlsSettings.NONE,
+                0);
     }
 
     /** Reads and validates {@code file}, or throws an {@code InputException}. */
@@ -67,7 +71,8 @@ public record ClusterFile(
                 readPath(root, "archive_root"),
                 root.hasKey("settings") ? SettingsTable.read(root.getTable("settings")) : ClusterSettings.DEFAULTS,
                 NodeTables.read(root),
-                root.hasKey("tls") ? TlsSettings.read(root.getTable("tls")) : TlsSettings.NONE);
+                root.hasKey("tls") ? TlsSettings.read(root.getTable("tls")) : TlsSettings.NONE,
+                root.hasKey("restore_time_ms") ? root.getLong("restore_time_ms", 1, MAX_RESTORE_TIME_MS) : 0);
         root.rejectUnknownKeys();
         return clusterFile;
     }
@@ -79,6 +84,7 @@ public record ClusterFile(
     public String formatText() {
         StringBuilder text = new StringBuilder()
                 .append(formatIdentity(day))
+                .append(restoreTimeMs == 0 ? "" : "restore_time_ms = " + restoreTimeMs + "\n")
                 .append("trading_day = " + tradingDay() + "\n")
                 .append(lastTradedDay == 0 ? "" : "last_traded_day = " + lastTradedDay + "\n")
                 .append(formatPath("data_root", dataRoot))
@@ -97,23 +103,27 @@ public record ClusterFile(
     }
 
     public ClusterFile withDay(ClusterDay newDay) {
-        return new ClusterFile(newDay, lastTradedDay, dataRoot, archiveRoot, settings, nodes, tls);
+        return new ClusterFile(newDay, lastTradedDay, dataRoot, archiveRoot, settings, nodes, tls, restoreTimeMs);
     }
 
     public ClusterFile withLastTradedDay(int newLastTradedDay) {
-        return new ClusterFile(day, newLastTradedDay, dataRoot, archiveRoot, settings, nodes, tls);
+        return new ClusterFile(day, newLastTradedDay, dataRoot, archiveRoot, settings, nodes, tls, restoreTimeMs);
     }
 
     public ClusterFile withDataRoot(Path newDataRoot) {
-        return new ClusterFile(day, lastTradedDay, newDataRoot, archiveRoot, settings, nodes, tls);
+        return new ClusterFile(day, lastTradedDay, newDataRoot, archiveRoot, settings, nodes, tls, restoreTimeMs);
     }
 
     public ClusterFile withArchiveRoot(Optional<Path> newArchiveRoot) {
-        return new ClusterFile(day, lastTradedDay, dataRoot, newArchiveRoot, settings, nodes, tls);
+        return new ClusterFile(day, lastTradedDay, dataRoot, newArchiveRoot, settings, nodes, tls, restoreTimeMs);
     }
 
     public ClusterFile withNodes(List<NodeConfig> newNodes) {
-        return new ClusterFile(day, lastTradedDay, dataRoot, archiveRoot, settings, newNodes, tls);
+        return new ClusterFile(day, lastTradedDay, dataRoot, archiveRoot, settings, newNodes, tls, restoreTimeMs);
+    }
+
+    public ClusterFile withRestoreTimeMs(long newRestoreTimeMs) {
+        return new ClusterFile(day, lastTradedDay, dataRoot, archiveRoot, settings, nodes, tls, newRestoreTimeMs);
     }
 
     /** Returns the node called {@code name}, or throws an IllegalArgumentException. */

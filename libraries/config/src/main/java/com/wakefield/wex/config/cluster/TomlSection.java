@@ -65,12 +65,16 @@ public final class TomlSection {
     }
 
     public int getInt(String key, int min, int max) {
+        return (int) getLong(key, min, max);
+    }
+
+    public long getLong(String key, long min, long max) {
         String expected = "an integer from " + min + " to " + max;
         long value = getValue(key, Long.class, expected);
         if (value < min || value > max) {
             throw createError(key, key + " = " + value + " must be " + expected);
         }
-        return (int) value;
+        return value;
     }
 
     TomlSection getTable(String key) {

@@ -20,7 +20,6 @@ import com.wakefield.wex.replication.metadata.DataDeletedException;
 import com.wakefield.wex.replication.repair.RepairSource;
 import com.wakefield.wex.replication.segment.SegmentFiles;
 import com.wakefield.wex.replication.storage.DataDirectory;
-import com.wakefield.wex.replication.storage.DataRollover;
 import com.wakefield.wex.replication.storage.HaltMarker;
 import com.wakefield.wex.replication.storage.Storage;
 import com.wakefield.wex.transport.Agent;
@@ -42,7 +41,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class StandbyReplica<S extends StateMachine> implements Agent, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StandbyReplica.class);
-    private static final String VOID_GROUP_NAME = "void";
 
     /** The resolution of the lag. */
     private static final long SAMPLE_INTERVAL_NS = MILLISECONDS.toNanos(10);
@@ -117,8 +115,7 @@ public final class StandbyReplica<S extends StateMachine> implements Agent, Auto
     /** Call this before the constructor. It moves data aside that is not a prefix of the active site's journal. */
     public static void moveVoidData(DataDirectory directory) {
         if (directory.directory().exists(HaltMarker.FILE_NAME)) {
-            new DataRollover(directory.directory(), directory.dataRoot(), directory.nodeName())
-                    .moveFiles(VOID_GROUP_NAME);
+            directory.moveVoidData();
         }
     }
 

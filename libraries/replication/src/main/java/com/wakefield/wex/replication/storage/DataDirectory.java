@@ -42,6 +42,7 @@ public record DataDirectory(DiskTree directory, DiskTree dataRoot, String nodeNa
 
     private static final String UNIDENTIFIED_GROUP_NAME = "unidentified";
     private static final String FOREIGN_GROUP_NAME = "foreign";
+    private static final String VOID_GROUP_NAME = "void";
 
     /**
      * Returns the identity of a replica's data: from its file, else from a segment or snapshot, else from the journal's
@@ -93,6 +94,11 @@ public record DataDirectory(DiskTree directory, DiskTree dataRoot, String nodeNa
                 .ifPresent(stored -> createRollover().moveFiles(FOREIGN_GROUP_NAME));
         IdentityFile.writeReleaseGuard(directory);
         IdentityFile.write(directory, expected);
+    }
+
+    /** Moves aside data that a restore or promotion has made void. */
+    public void moveVoidData() {
+        createRollover().moveFiles(VOID_GROUP_NAME);
     }
 
     /**
