@@ -92,8 +92,11 @@ public final class RestoreCommand implements Callable<Integer> {
         try (lock) {
             restoreUnlessDone(backup, info, target);
         }
+        // Another host's editable files can include some of the lost cluster's, so it needs the published copy.
+        ConfigStore store = new ConfigStore(target.path());
+        store.storeFiles(store.loadPublishedVersion().files());
         info.printJournals(spec.commandLine().getOut());
-        startCluster(new ConfigStore(target.path()).loadPublishedVersion());
+        startCluster(store.loadPublishedVersion());
         return 0;
     }
 

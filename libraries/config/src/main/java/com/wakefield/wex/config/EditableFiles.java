@@ -89,7 +89,10 @@ final class EditableFiles {
                 .map(ordinal -> ConfigFiles.read(copies.getPath(ordinal)))
                 .toList();
         ConfigFiles newest = versions.get(versions.size() - 1);
-        if (isOlderThan(newest.toOrdinal())) {
+        // Copying a restored directory over this one leaves the files that only the lost cluster had.
+        boolean followsRestore =
+                versions.get(0).toOrdinal().restoreTimeMs() < newest.toOrdinal().restoreTimeMs();
+        if (followsRestore || isOlderThan(newest.toOrdinal())) {
             List<String> editedNames = new ArrayList<>(ConfigFiles.NAMES);
             versions.forEach(version -> editedNames.retainAll(version.listEditedNames(path)));
             keepEdits(editedNames, newest.revision());

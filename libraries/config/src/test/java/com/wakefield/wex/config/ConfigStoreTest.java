@@ -129,13 +129,15 @@ class ConfigStoreTest {
                 new ConfigFiles(2, original.files().textsByName()).withClusterFile(file.withRestoreTimeMs(2));
 
         if (isCopiedOverTheDirectory) {
+            new PublishedCopies(path).addCopy(restoredFiles, copyPath -> {});
             restoredFiles.write(path);
+            TextFiles.write(
+                    path.resolve(MembersFile.NAME), lostFiles.textsByName().get(MembersFile.NAME));
         } else {
             store.storeFiles(restoredFiles);
         }
 
         assertThat(store.loadPublishedVersion().config().day()).isEqualTo(file.day());
-        store.storeFiles(restoredFiles);
         assertThat(store.installFiles(lostFiles).files()).isEqualTo(restoredFiles);
         assertThat(store.loadVersion().files()).isEqualTo(restoredFiles);
     }
