@@ -78,3 +78,8 @@ test=fix.RestartedShardTest#shouldLetASessionOnlyCancelIfItsClOrdIdsCannotBeReco
 test=fix.RestartedShardTest#shouldAcceptAResentCancelRightBehindTheLogon \
   define_mutation start-the-day-at-a-shard-recovery FixState \
   'input.dayStartNs() == 0' 'true'
+
+# Mass cancels with a Side
+test=fix.state.SideMassCancelTest#shouldKeepEveryCoveredOrderFromTradingOnceTheFirstIsCanceled \
+  define_mutation cancel-a-side-order-by-order FixState \
+  'return !firstFormat.isBefore(FixFormat.V6);' 'return false;'

@@ -21,6 +21,11 @@ public final class Recoveries {
         return counter % RANGE_SIZE;
     }
 
+    /** Returns the last value of the range of {@code counter}, which no partition assigns. */
+    public static long getRangeEnd(long counter) {
+        return counter - getOrdinal(counter) + RANGE_SIZE - 1;
+    }
+
     /** Moves {@code counter} to the range of {@code recoveryNumber}. */
     public static long moveCounter(long counter, int recoveryNumber) {
         return recoveryNumber * RANGE_SIZE + getOrdinal(counter);

@@ -5,8 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.client.GatewayFinder;
-import com.wakefield.wex.client.StreamPosition;
-import com.wakefield.wex.client.StreamPositions;
 import com.wakefield.wex.client.failover.GatewayWatchdog;
 import com.wakefield.wex.client.failover.PreferredGateway;
 import com.wakefield.wex.config.LinkErrors;
@@ -46,7 +44,6 @@ import com.wakefield.wex.transport.liveness.ExponentialBackoff;
 import com.wakefield.wex.transport.liveness.LinkProber;
 import com.wakefield.wex.transport.timing.OrderLimits;
 import java.util.BitSet;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -274,7 +271,7 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
         FixDirectory directory = server.getDirectory();
         repeatQueries(opened);
         gatewayFinder.enableQueries(opened, getGateway(), directory.getGateways());
-        selectReadablePositions(state).appendResumeMessages(opened);
+        state.getStreamPositions().appendResumeMessages(opened);
         int gracePeriodMs = state.getCancelOnDisconnectMs() == CancelOnDisconnect.OFF
                 ? CancelOnDisconnect.OFF
                 : Math.max(state.getCancelOnDisconnectMs(), MIN_NATIVE_GRACE_PERIOD_MS);
@@ -352,24 +349,6 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
     public boolean tryLeaveGateway() {
         requireNonNull(connection).disconnect(DisconnectReason.TIMEOUT, "no answer to a cancel or to a probe");
         return true;
-    }
-
-    /** A drop copy can have read a session whose account a promotion has lost. Naming that would fail the login. */
-    private StreamPositions selectReadablePositions(SessionState state) {
-        StreamPositions positions = state.getStreamPositions();
-        if (account.protocol().isTrading()) {
-            return positions;
-        }
-        Map<Integer, String> members = server.getDirectory().mapMembersBySession();
-        StreamPositions readable = new StreamPositions();
-        for (StreamPosition position : positions.toList()) {
-            int session = position.session();
-            if (account.member().equals(members.get(session))) {
-                readable.set(session, position.partition(), position.lastReportSequence());
-                readable.setHistory(session, position.partition(), positions.getHistory(session, position.partition()));
-            }
-        }
-        return readable;
     }
 
     private boolean hasReplayedDay() {

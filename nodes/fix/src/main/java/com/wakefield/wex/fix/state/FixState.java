@@ -402,6 +402,16 @@ public final class FixState implements StateMachine {
         if (requireNonNull(findSession(receiver)).awaitsLogin) {
             return;
         }
+        if (RemovedStreams.isNotice(payload)) {
+            SessionState dropCopy = requireNonNull(findSession(receiver));
+            applyReport(receiver, RemovedStreams.numberNotice(payload, dropCopy, findSession(payload.session())));
+            RemovedStreams.resetPosition(payload, dropCopy);
+        } else {
+            applyReport(receiver, payload);
+        }
+    }
+
+    private void applyReport(int receiver, ReportDecoder payload) {
         backdateDayStart(receiver, payload);
         reports.setFollowsRestart(requireNonNull(findSession(receiver)).restarts.followsRestart(payload));
         SessionState source = payload.session() == receiver ? null : findSession(payload.session());

@@ -2,6 +2,7 @@ package com.wakefield.wex.fix.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import com.wakefield.wex.client.TradingSession;
 import com.wakefield.wex.config.accounts.AccessProtocol;
 import com.wakefield.wex.config.accounts.Account;
@@ -12,10 +13,14 @@ import com.wakefield.wex.protocol.Prices;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.protocol.codec.TimeInForce;
+import com.wakefield.wex.protocol.control.ControlInputs;
+import com.wakefield.wex.replication.recovery.JournalSummary;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Credentials;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,12 +66,70 @@ class LostAccountTest {
         dropCopy.sendLogon("");
         dropCopy.expectMessage("35=A");
 
-        TradingSession session =
-                exchange.logInNatively(exchange.getAccount("native-1").credentials(), report -> {});
-        exchange.runForMs(100);
-        session.enter(7, Symbols.encode("ACME"), Side.BUY, 100, Prices.parse("10"), TimeInForce.DAY);
+        enterBid("native-1");
 
         dropCopy.expectMessage("150=0|11=7");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"fix-1, false", "fix-1, true", "native-1, false", "native-1, true"})
+    void shouldCancelTheVoidFillOfTheLostSessionOnceOnEachDropCopy(String username, boolean keepsOrder) {
+        List<Account> accounts = addAccount("member-1", AccessProtocol.FIX_DROP_COPY);
+        exchange.changeConfig(accounts, List.of());
+        List<TestInitiator> dropCopies = List.of(exchange.logOn("fix-drop-copy-1"), exchange.logOn("added"));
+        TestInitiator seller = exchange.logOn("fix-2");
+        long startPosition = readJournalEnd();
+        enterBid(username);
+        long keptPosition = keepsOrder ? readJournalEnd() : startPosition;
+        seller.enterOrder("11=S|54=2|38=40");
+        dropCopies.forEach(dropCopy -> List.of("150=0", "150=F").forEach(dropCopy::expectMessage));
+        accounts.remove(exchange.getAccount(username));
+        exchange.getProcesses(exchange.getConfig().getFixGateways(0)).forEach(SimulatedProcess::crash);
+        exchange.changeConfig(accounts, List.of());
+        exchange.recoverReplicaSet(
+                exchange.getConfig().getReplicas(0), keptPosition, ControlInputs.encodeAudit(1, "operator", "promote"));
+
+        Map<TestInitiator, Long> nextSeqNums = new HashMap<>();
+        for (int expectedCount : new int[] {1, 0}) {
+            restartShardWithAccounts(accounts);
+
+            for (TestInitiator dropCopy : dropCopies) {
+                dropCopy.reconnect();
+                dropCopy.sendLogon("|789=" + nextSeqNums.getOrDefault(dropCopy, 4L));
+                List<Map<Integer, String>> messages = dropCopy.readMessagesFor(3_000);
+                nextSeqNums.put(
+                        dropCopy,
+                        messages.stream()
+                                        .mapToLong(message -> Long.parseLong(message.get(FIX44Tags.MsgSeqNum)))
+                                        .max()
+                                        .orElseThrow()
+                                + 1);
+                assertThat(messages)
+                        .filteredOn(message -> "H".equals(message.get(FIX44Tags.ExecType)))
+                        .hasSize(expectedCount)
+                        .allMatch(message -> message.get(FIX44Tags.LastQty).equals("40"));
+            }
+        }
+    }
+
+    private void enterBid(String username) {
+        if (exchange.getAccount(username).protocol().isFix()) {
+            exchange.logOn(username).enterOrder("11=7");
+            return;
+        }
+        TradingSession session =
+                exchange.logInNatively(exchange.getAccount(username).credentials(), report -> {});
+        exchange.runForMs(100);
+        session.enter(7, Symbols.encode("ACME"), Side.BUY, 100, Prices.parse("10"), TimeInForce.DAY);
+        exchange.runForMs(100);
+        session.close();
+    }
+
+    private long readJournalEnd() {
+        exchange.runForMs(100);
+        return JournalSummary.read(
+                        exchange.getDisk(exchange.getConfig().getReplicas(0).get(0)), TestExchange.LOG_SIZES)
+                .getIntactPosition();
     }
 
     private List<Account> addAccount(String member, AccessProtocol protocol) {

@@ -89,7 +89,7 @@ final class LoginStreams {
             return false;
         }
         if (!member.getReadableSessions().contains(stream.getSession())) {
-            closeRemovedStream(partition, stream);
+            closeRemovedStream(partition, stream, point.lastSequence());
             return true;
         }
         // StreamOpened moves the member's position back, so a disconnection after it would lose the notice.
@@ -142,9 +142,9 @@ final class LoginStreams {
         return sent;
     }
 
-    private void closeRemovedStream(int partition, ReportStream stream) {
-        if (member.getResumePositions().getLastSequence(stream.getSession(), partition, 0) > 0) {
-            sendVoidNotice(stream.getSession(), partition, 0);
+    private void closeRemovedStream(int partition, ReportStream stream, long lastValidSequence) {
+        if (member.getResumePositions().getLastSequence(stream.getSession(), partition, 0) > lastValidSequence) {
+            sendVoidNotice(stream.getSession(), partition, lastValidSequence);
         }
         requireNonNull(streams.remove(stream)).router().removeStream(stream);
     }

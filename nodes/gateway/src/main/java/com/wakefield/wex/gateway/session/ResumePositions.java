@@ -45,7 +45,7 @@ final class ResumePositions {
     ResumePositions(Set<Integer> readableSessions, int partitionCount, AccessProtocol protocol) {
         // A FIX shard cannot take new reports under the numbers of void ones.
         this.acceptsVoidNotice = !protocol.isFix();
-        this.acceptsRemovedStreams = protocol == AccessProtocol.DROP_COPY;
+        this.acceptsRemovedStreams = protocol == AccessProtocol.DROP_COPY || protocol == AccessProtocol.FIX_DROP_COPY;
         this.openingHistoryIds = new long[partitionCount];
         this.lastLoginEpochs = new long[partitionCount];
         this.readableSessions = readableSessions;
@@ -150,6 +150,13 @@ final class ResumePositions {
         ResumePoint point = ResumePoint.resolve(
                 member, new StreamEnd(status.lastReportSequence(), stream.getHistory()), lastLoginEpochs[partition]);
         lastForkHistoryId = point.forkHistoryId();
+        if (removedStreams.contains(key) && !acceptsVoidNotice) {
+            // No new reports follow, and a FIX drop copy cannot leave the stream out to get its others.
+            boolean isForkKnown =
+                    point.outcome() != Outcome.REJECT && !member.history().equals(StreamHistory.UNKNOWN);
+            return new ResumePoint(
+                    Outcome.CONTINUE, isForkKnown ? point.lastSequence() : member.lastSequence(), History.NO_ID);
+        }
         // The member may not read a removed stream, so it can go on only if the partition has lost all of its reports.
         boolean hasUnreadableReports = removedStreams.contains(key)
                 && (point.lastSequence() > 0 || member.history().equals(StreamHistory.UNKNOWN));
