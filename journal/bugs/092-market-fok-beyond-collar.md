@@ -18,4 +18,4 @@ partition's debt while it is over its limit, so it is under it again within 100 
 
 The tester's own reference book differs by these fixes and others; see [its comparison](../independent-reference-book.md).
 
-**Cost.** A new version of the rules. Several sessions that keep sweeping can still hold the partition near its limit while they do so.
+**Cost.** A new version of the rules. Several sessions that keep sweeping could still hold the partition near its limit, until [bug 1128](1128-sweeping-sessions-block-deep-orders.md).

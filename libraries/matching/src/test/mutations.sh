@@ -66,6 +66,8 @@ define_mutation lose-the-sweep-debt-in-a-snapshot LimitsSection \
   'session.sweepLimiter.read(input);' 'new com.wakefield.wex.matching.sweep.SweepRateLimiter(1).read(input);'
 define_mutation no-sweep-debt-of-the-partition SweepMeter \
   'state.sweepLimiter.addOrders(chargedCount,' 'state.sweepLimiter.addOrders(0,'
+test=matching.LimitsTest#shouldAcceptTheDeepOrdersOfOtherMembersWhileManySessionsKeepSweeping \
+  define_mutation no-sweep-debt-of-a-member SweepMeter 'session.memberId, chargedCount,' 'session.memberId, 0,'
 define_mutation no-total-order-limit MarketState \
   '- orderIndex.getOrderCount() ' ''
 

@@ -175,6 +175,7 @@ final class MarketControl {
         PartitionRules previousRules = state.rules;
         state.rules = PartitionRules.decode(input);
         state.sweepLimiter.clear();
+        state.memberSweepDebts.clear();
         state.getSessions().forEach(session -> session.sweepLimiter.clear());
         if (previousRules.version() == MarketRules.MIN_VERSION && state.rules.version() > previousRules.version()) {
             upgradeState();

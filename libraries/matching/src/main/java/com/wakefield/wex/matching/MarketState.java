@@ -15,6 +15,7 @@ import com.wakefield.wex.matching.book.PriceTrie;
 import com.wakefield.wex.matching.book.RecordPool;
 import com.wakefield.wex.matching.book.SparseOrderLists;
 import com.wakefield.wex.matching.hidden.ReserveOrders;
+import com.wakefield.wex.matching.sweep.MemberSweepDebts;
 import com.wakefield.wex.matching.sweep.SweepRateLimiter;
 import com.wakefield.wex.matching.trade.CrossLog;
 import com.wakefield.wex.matching.volatility.BandedBooks;
@@ -84,6 +85,7 @@ public final class MarketState implements AutoCloseable {
     public final Queue<Session> cancelingSessions = new ArrayDeque<>();
 
     public final SweepRateLimiter sweepLimiter = new SweepRateLimiter(MarketRules.PARTITION_SWEEPS_PER_PERIOD);
+    public final MemberSweepDebts memberSweepDebts = new MemberSweepDebts();
 
     public PartitionRules rules = PartitionRules.BEFORE_START_OF_DAY;
     public int tradingDay;

@@ -266,7 +266,7 @@ public final class Matcher {
             reports.reportRefused(session, request, ReportType.BUSY, Reason.NONE);
             return false;
         }
-        boolean needsPreview = meter.isOverLimit(state.sweepLimiter)
+        boolean needsPreview = meter.isPartitionOverLimit(session)
                 || state.hasCoveredOrders()
                 || protections.needsPreview(session, flags);
         return !needsPreview || previewSweep(session, request, openQuantity, oppositeSide, flags, limitKey);
@@ -275,7 +275,7 @@ public final class Matcher {
     private boolean previewSweep(
             Session session, Request request, int openQuantity, long oppositeSide, int flags, int limitKey) {
         int quantity = OrderFlags.isPostOnly(flags) ? 1 : openQuantity;
-        boolean isPartitionOverLimit = meter.isOverLimit(state.sweepLimiter);
+        boolean isPartitionOverLimit = meter.isPartitionOverLimit(session);
         int maxCount = isPartitionOverLimit ? meter.getFreeCount() : state.rules.maxSweepOrders();
         preview.simulateSweep(session, request, flags, quantity, oppositeSide, limitKey, maxCount);
         boolean exceedsFreeCount = isPartitionOverLimit

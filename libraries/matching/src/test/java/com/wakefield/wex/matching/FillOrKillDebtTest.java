@@ -23,7 +23,7 @@ class FillOrKillDebtTest extends EngineFixture {
     void restOffersAtDistinctPrices() {
         setLimits(MAX_OPEN_ORDERS, SWEEP_LIMIT);
         IntStream.rangeClosed(1, 2 * SWEEP_LIMIT).forEach(id -> enterSell(id, 1, Integer.toString(100 + id)));
-        inputs.addSession(OTHER_BUYER);
+        inputs.addSessionOfMember(OTHER_BUYER, BUYER);
     }
 
     @Test

@@ -44,7 +44,12 @@ public final class InputWriter {
 
     /** Makes {@code session} a member of its own without limits, with login number 1. */
     public void addSession(int session) {
-        send(ControlInputs.encodeSessionRules(session, SessionRules.createUnlimited(100 + session)));
+        addSessionOfMember(session, session);
+    }
+
+    /** Adds {@code session} to the member that {@link #addSession} gives {@code firstSession}. */
+    void addSessionOfMember(int session, int firstSession) {
+        send(ControlInputs.encodeSessionRules(session, SessionRules.createUnlimited(100 + firstSession)));
         logIn(session, 1);
     }
 

@@ -61,10 +61,10 @@ class LimitsTest extends EngineFixture {
     }
 
     @Test
-    void shouldAnswerBusyToDeepOrdersOfAnySessionWhileThePartitionsDebtIsAboveTheLimit() {
+    void shouldAnswerBusyToDeepOrdersOfAnySessionOfTheMemberWhileThePartitionsDebtIsAboveTheLimit() {
         floodWithSweeps();
         int otherSession = 3;
-        inputs.addSession(otherSession);
+        inputs.addSessionOfMember(otherSession, SELLER);
 
         assertThat(sellImmediately(otherSession, 1, 3)).containsExactly("BUSY #1");
         assertThat(sellImmediately(otherSession, 2, 2)).hasSize(5);
@@ -72,6 +72,36 @@ class LimitsTest extends EngineFixture {
         inputs.advanceClock(MarketRules.SWEEP_DEBT_PERIOD_NS / 2);
         assertThat(sellImmediately(otherSession, 3, 3)).hasSize(7);
         assertThat(sellImmediately(SELLER, 101, 1)).containsExactly("BUSY #101");
+    }
+
+    @Test
+    void shouldAnswerBusyToDeepOrdersOfAnyMemberWhileThePartitionsDebtIsAboveTwiceTheLimit() {
+        floodWithSweeps();
+        List.of(3, 4).forEach(inputs::addSession);
+        assertThat(sweepWholeBook(3, 1)).hasSize(2);
+
+        assertThat(sellImmediately(4, 1, 3)).containsExactly("BUSY #1");
+        assertThat(sellImmediately(4, 2, 2)).hasSize(5);
+
+        inputs.advanceClock(MarketRules.SWEEP_DEBT_PERIOD_NS / 2);
+        assertThat(sellImmediately(4, 3, 3)).hasSize(7);
+    }
+
+    @Test
+    void shouldAcceptTheDeepOrdersOfOtherMembersWhileManySessionsKeepSweeping() {
+        floodWithSweeps();
+        List<Integer> floodingSessions = IntStream.range(10, 30).boxed().toList();
+        floodingSessions.forEach(session -> inputs.addSessionOfMember(session, SELLER));
+        int otherSession = 3;
+        inputs.addSession(otherSession);
+
+        for (int orderId = 1; orderId <= 300; orderId++) {
+            inputs.advanceClock(MarketRules.SWEEP_DEBT_PERIOD_NS / 10);
+            for (int session : floodingSessions) {
+                sweepWholeBook(session, orderId);
+            }
+            assertThat(sellImmediately(otherSession, orderId, 3)).hasSize(7);
+        }
     }
 
     @Test
@@ -221,5 +251,17 @@ class LimitsTest extends EngineFixture {
 
     private List<String> sellFillOrKill(long orderId, int quantity) {
         return enterOrder(ACME, Side.SELL, orderId, quantity, "1.00", TimeInForce.FOK);
+    }
+
+    private List<String> sweepWholeBook(int session, long orderId) {
+        return sendRequest(
+                session,
+                Action.ENTER,
+                ACME,
+                request -> request.orderId(orderId)
+                        .side(Side.SELL)
+                        .quantity(MarketRules.MAX_QUANTITY)
+                        .orderType(OrderType.MARKET)
+                        .timeInForce(TimeInForce.FOK));
     }
 }

@@ -44,6 +44,9 @@ public final class MarketRules {
     /** A partition's sweep debt falls this many times as fast, so that one session alone cannot keep it high. */
     public static final int PARTITION_SWEEPS_PER_PERIOD = 2;
 
+    /** A member's sweep debt falls by the sweep limit in this time. */
+    public static final long MEMBER_SWEEP_DEBT_PERIOD_NS = 4_000_000_000L;
+
     /** The number of a session's logins whose marks version 2 keeps. Logins with the same mark count as one. */
     public static final int LOGIN_HISTORY_SIZE = 64;
 

@@ -30,6 +30,7 @@ final class LimitsSection implements SnapshotSection {
             session.loginHistory.write(output);
             output.writeLong(session.highestRefusedOrderId);
         }
+        state.memberSweepDebts.write(output);
     }
 
     @Override
@@ -46,6 +47,9 @@ final class LimitsSection implements SnapshotSection {
             session.sweepLimiter.read(input);
             session.loginHistory.read(input, formatVersion == 3 ? input.readUnsignedShort() : input.readInt());
             session.highestRefusedOrderId = formatVersion == 3 ? 0 : input.readLong();
+        }
+        if (formatVersion >= SnapshotCodec.RULES_5_FORMAT_VERSION) {
+            state.memberSweepDebts.read(input);
         }
     }
 }

@@ -41,16 +41,35 @@ public final class SweepMeter {
         }
     }
 
-    /** Adds the passes since the last call to the debts of {@code session} and of the partition. */
+    /** Adds the passes since the last call to the debts of {@code session}, its member and the partition. */
     public void chargeSession(Session session) {
         if (chargedCount > 0) {
             session.sweepLimiter.addOrders(chargedCount, reports.getTimestampNs(), state.rules.maxSweepOrders());
             // Over the limit, every pass is short. Charging those would let the debt grow without bound.
-            if (!state.rules.checksWholeSweep() || !isOverLimit(state.sweepLimiter)) {
+            if (!state.rules.checksWholeSweep() || !isPartitionOverLimit(session)) {
                 state.sweepLimiter.addOrders(chargedCount, reports.getTimestampNs(), state.rules.maxSweepOrders());
+            }
+            if (state.rules.hasMemberSweepDebts()) {
+                state.memberSweepDebts.addOrders(
+                        session.memberId, chargedCount, reports.getTimestampNs(), state.rules.maxSweepOrders());
             }
             chargedCount = 0;
         }
+    }
+
+    /**
+     * Members that keep sweeping take the partition's debt at most one sweep above the limit. So twice the limit for
+     * the others leaves them room.
+     */
+    public boolean isPartitionOverLimit(Session session) {
+        if (!isOverLimit(state.sweepLimiter)) {
+            return false;
+        }
+        long nowNs = reports.getTimestampNs();
+        int sweepLimit = state.rules.maxSweepOrders();
+        return !state.rules.hasMemberSweepDebts()
+                || state.memberSweepDebts.exceedsLimit(session.memberId, nowNs, sweepLimit)
+                || state.sweepLimiter.getOrderCount(nowNs, sweepLimit) > 2L * sweepLimit;
     }
 
     public boolean isOverLimit(SweepRateLimiter limiter) {

@@ -9,12 +9,18 @@ import java.io.IOException;
 /** A leaky bucket of visited orders, which drains by the journal's timestamps. */
 public final class SweepRateLimiter {
     private final long sweepsPerPeriod;
+    private final long periodNs;
     private long orderCount;
     private long timestampNs;
 
     /** The debt falls by {@code sweepsPerPeriod} times the sweep limit in each period. */
     public SweepRateLimiter(int sweepsPerPeriod) {
+        this(sweepsPerPeriod, SWEEP_DEBT_PERIOD_NS);
+    }
+
+    SweepRateLimiter(int sweepsPerPeriod, long periodNs) {
         this.sweepsPerPeriod = sweepsPerPeriod;
+        this.periodNs = periodNs;
     }
 
     boolean exceedsLimit(long nowNs, int sweepLimit) {
@@ -41,13 +47,13 @@ public final class SweepRateLimiter {
         timestampNs = input.readLong();
     }
 
-    private long getOrderCount(long nowNs, int sweepLimit) {
+    long getOrderCount(long nowNs, int sweepLimit) {
         // With the absolute value, a clock that steps back does not keep the debt until it has caught up.
         long elapsedNs = Math.abs(nowNs - timestampNs);
         long countPerPeriod = sweepsPerPeriod * sweepLimit;
         // Whole periods are counted apart, and capped, so that neither product overflows.
-        long drainedCount = Math.min(elapsedNs / SWEEP_DEBT_PERIOD_NS, orderCount) * countPerPeriod
-                + elapsedNs % SWEEP_DEBT_PERIOD_NS * countPerPeriod / SWEEP_DEBT_PERIOD_NS;
+        long drainedCount = Math.min(elapsedNs / periodNs, orderCount) * countPerPeriod
+                + elapsedNs % periodNs * countPerPeriod / periodNs;
         return Math.max(0, orderCount - drainedCount);
     }
 }

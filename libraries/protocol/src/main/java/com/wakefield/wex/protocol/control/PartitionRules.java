@@ -153,4 +153,9 @@ public record PartitionRules(int version, int maxOpenOrdersPerSession, int maxOp
     public boolean chargesRenewedSlices() {
         return version >= 5;
     }
+
+    /** Before version 5, the limit of the partition's sweep debt is the same for every member. */
+    public boolean hasMemberSweepDebts() {
+        return version >= 5;
+    }
 }

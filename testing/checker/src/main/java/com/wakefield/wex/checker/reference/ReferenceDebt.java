@@ -3,9 +3,10 @@ package com.wakefield.wex.checker.reference;
 import com.wakefield.wex.protocol.MarketRules;
 import java.math.BigInteger;
 
-/** The sweep debt of a session or a partition, in exact arithmetic. */
-record ReferenceDebt(long amount, long lastChargeNs) {
-    static final ReferenceDebt NONE = new ReferenceDebt(0, 0);
+/** The sweep debt of a session, a member or a partition, in exact arithmetic. */
+record ReferenceDebt(long amount, long lastChargeNs, long periodNs) {
+    static final ReferenceDebt NONE = new ReferenceDebt(0, 0, MarketRules.SWEEP_DEBT_PERIOD_NS);
+    static final ReferenceDebt MEMBER_NONE = new ReferenceDebt(0, 0, MarketRules.MEMBER_SWEEP_DEBT_PERIOD_NS);
 
     long getRemaining(long nowNs, long repaidPerPeriod) {
         if (amount == 0) {
@@ -14,11 +15,11 @@ record ReferenceDebt(long amount, long lastChargeNs) {
         BigInteger repaid = BigInteger.valueOf(nowNs - lastChargeNs)
                 .abs()
                 .multiply(BigInteger.valueOf(repaidPerPeriod))
-                .divide(BigInteger.valueOf(MarketRules.SWEEP_DEBT_PERIOD_NS));
+                .divide(BigInteger.valueOf(periodNs));
         return BigInteger.valueOf(amount).subtract(repaid).max(BigInteger.ZERO).longValueExact();
     }
 
     ReferenceDebt addCharge(long charge, long nowNs, long repaidPerPeriod) {
-        return new ReferenceDebt(getRemaining(nowNs, repaidPerPeriod) + charge, nowNs);
+        return new ReferenceDebt(getRemaining(nowNs, repaidPerPeriod) + charge, nowNs, periodNs);
     }
 }

@@ -1,5 +1,7 @@
 package com.wakefield.wex.checker.reference;
 
+import static java.util.Objects.requireNonNull;
+
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.InputHandler;
@@ -166,15 +168,36 @@ public final class ReferenceExchange implements InputHandler {
         int charge = Math.max(sliceCharge, reporter.sweepDepth - getFreeDepth());
         if (charge > 0) {
             session.debt = session.debt.addCharge(charge, reporter.getTimestampNs(), reporter.rules.maxSweepOrders());
-            if (reporter.rules.version() < 3 || !isPartitionOverLimit()) {
+            if (reporter.rules.version() < 3 || !isPartitionOverLimit(session)) {
                 market.debt = market.debt.addCharge(charge, reporter.getTimestampNs(), getPartitionRepayment());
+            }
+            if (reporter.rules.version() >= 5 && !isMemberOverLimit(session)) {
+                market.debtsByMember.put(
+                        getMemberId(session),
+                        getMemberDebt(session)
+                                .addCharge(charge, reporter.getTimestampNs(), reporter.rules.maxSweepOrders()));
             }
         }
     }
 
-    private boolean isPartitionOverLimit() {
+    private boolean isPartitionOverLimit(ReferenceSession session) {
+        long factor = reporter.rules.version() < 5 || isMemberOverLimit(session) ? 1 : 2;
         return market.debt.getRemaining(reporter.getTimestampNs(), getPartitionRepayment())
-                > reporter.rules.maxSweepOrders();
+                > factor * reporter.rules.maxSweepOrders();
+    }
+
+    private boolean isMemberOverLimit(ReferenceSession session) {
+        int sweepLimit = reporter.rules.maxSweepOrders();
+        return getMemberDebt(session).getRemaining(reporter.getTimestampNs(), sweepLimit) > sweepLimit;
+    }
+
+    private ReferenceDebt getMemberDebt(ReferenceSession session) {
+        return market.debtsByMember.getOrDefault(getMemberId(session), ReferenceDebt.MEMBER_NONE);
+    }
+
+    /** From version 3, only a session with rules can trade. */
+    private static long getMemberId(ReferenceSession session) {
+        return requireNonNull(session.rules).memberId();
     }
 
     private int getFreeDepth() {
@@ -310,7 +333,7 @@ public final class ReferenceExchange implements InputHandler {
         ReferenceSession session = reporter.getSession(order.session);
         int sweepLimit = reporter.rules.maxSweepOrders();
         if (session.debt.getRemaining(reporter.getTimestampNs(), sweepLimit) > sweepLimit
-                || (isPartitionOverLimit() && isDeep(input.request(), book, order))) {
+                || (isPartitionOverLimit(session) && isDeep(input.request(), book, order))) {
             refuseRequest(input, ReportType.BUSY, Reason.NONE);
             return false;
         }

@@ -64,6 +64,7 @@ final class ReferenceMarket {
     final Set<Long> blockedMemberIds = new HashSet<>();
     final MassCancelSchedule massCancels;
     final ReferenceAuctionSchedule auctions;
+    final Map<Long, ReferenceDebt> debtsByMember = new HashMap<>();
     ReferenceDebt debt = ReferenceDebt.NONE;
 
     /** Each of these two may contain {@link Symbols#ALL}. A symbol that is closed on its own is delisted. */
@@ -167,6 +168,7 @@ final class ReferenceMarket {
         boolean leavesVersion4 = reporter.rules.version() < 5 && rules.version() >= 5;
         reporter.rules = rules;
         debt = ReferenceDebt.NONE;
+        debtsByMember.clear();
         if (leavesVersion2) {
             massCancels.startUnrequested(this::isBlocked, Reason.KILL_SWITCH);
         }
