@@ -107,6 +107,7 @@
     <field name="appliedPosition" id="3" type="OptionalInt64" sinceVersion="3" description="Of a replica."/>
     <field name="gatewayCount" id="4" type="OptionalUint16" sinceVersion="3" description="Of a primary: the gateways that it hears from, or 0 if unknown."/>
     <field name="machineDelayNs" id="5" type="OptionalInt64" sinceVersion="4" description="Of a replica; see HealthMeter.java."/>
+    <field name="savedAgeNs" id="6" type="OptionalInt64" sinceVersion="5" description="Toward a follower: the replica's saved position covers all that was saved this long ago."/>
   </sbe:message>
 
   <sbe:message name="InputTime" id="61" sinceVersion="2" description="From a gateway, for the inputs that follow.">

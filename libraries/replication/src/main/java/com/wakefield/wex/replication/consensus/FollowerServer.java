@@ -52,6 +52,8 @@ public final class FollowerServer {
     private final SavedEntriesEncoder positionEncoder = new SavedEntriesEncoder();
     private final LinkProbeReplyEncoder probeReplyEncoder = new LinkProbeReplyEncoder();
 
+    private final SavedTimeTracker savedTimeTracker = new SavedTimeTracker();
+
     private @Nullable Worker compressionWorker;
 
     /** The end of the primary's journal at the last broadcast. Another replica may know that all of it is saved. */
@@ -86,6 +88,9 @@ public final class FollowerServer {
         if (replica.getServingRole() == ReplicaRole.RECOVERING) {
             return 0;
         }
+        if (!links.isEmpty()) {
+            updateSavedTime();
+        }
         int workCount = 0;
         for (int index = 0; index < links.size(); index++) {
             LogStream stream = links.get(index).stream;
@@ -113,14 +118,32 @@ public final class FollowerServer {
     }
 
     private boolean isSavedPositionRecent() {
-        ReplicaRole role = replica.getServingRole();
-        boolean hasQuorum = (role == ReplicaRole.PRIMARY && replica.hasBackup())
-                || (role == ReplicaRole.BACKUP
-                        && replica.findPrimaryPeerIndex().isPresent()
-                        && replica.hasPrimaryStatusAfter(loop.getNowNs() - MAX_PRIMARY_STATUS_AGE_NS));
+        boolean hasQuorum = getPrimaryTimeNs() > loop.getNowNs() - MAX_PRIMARY_STATUS_AGE_NS
+                && (replica.getServingRole() == ReplicaRole.PRIMARY
+                        || replica.findPrimaryPeerIndex().isPresent());
         // The journal of a new primary can end before requiredSavedPosition.
         return hasQuorum
                 && replica.getSavedPosition() >= Math.min(requiredSavedPosition, replica.getPrimaryEndPosition());
+    }
+
+    /** Returns a time at which a primary with a backup was at or below {@link Replica#getPrimaryEndPosition}. */
+    private long getPrimaryTimeNs() {
+        return switch (replica.getServingRole()) {
+            case PRIMARY -> replica.hasBackup() ? loop.getNowNs() : Long.MIN_VALUE;
+            case BACKUP -> replica.getEarliestPrimaryStatusNs();
+            default -> Long.MIN_VALUE;
+        };
+    }
+
+    private void updateSavedTime() {
+        savedTimeTracker.addSample(replica.getSavedPosition(), replica.getPrimaryEndPosition(), getPrimaryTimeNs());
+    }
+
+    private void answerProbe(Connection connection) {
+        updateSavedTime();
+        LinkProber.appendReply(loop, connection, probeReplyEncoder)
+                .savedAgeNs(savedTimeTracker.getAgeNs(loop.getNowNs()));
+        connection.flushIfDue();
     }
 
     private void sendStatus(Connection connection) {
@@ -143,7 +166,7 @@ public final class FollowerServer {
                 case SubscribeJournalDecoder.TEMPLATE_ID -> subscribeJournal(frame);
                 case SubscribeOutputDecoder.TEMPLATE_ID -> subscribeOutput(frame.decode(new SubscribeOutputDecoder()));
                 case WatchSavedPositionDecoder.TEMPLATE_ID -> watchPosition(frame);
-                case LinkProbeDecoder.TEMPLATE_ID -> LinkProber.answerProbe(loop, connection, probeReplyEncoder);
+                case LinkProbeDecoder.TEMPLATE_ID -> answerProbe(connection);
                 case EnableCompressionDecoder.TEMPLATE_ID -> compressed = true;
                 case JournalQueryDecoder.TEMPLATE_ID -> sendJournalInfo();
                 case RepairRequestDecoder.TEMPLATE_ID, SegmentRequestDecoder.TEMPLATE_ID ->

@@ -187,6 +187,11 @@ final class Peer {
         return hasAnswered() && echoedNs > timeNs;
     }
 
+    /** Returns a time that precedes the newest status of a peer that {@link #hasAnswered}. */
+    long getEarliestStatusNs() {
+        return echoedNs;
+    }
+
     void onStatus(PeerStatusDecoder message, List<Long> parentHistoryIds, long nowNs) {
         remoteSentNs = message.sentNs();
         remoteSentArrivalNs = getConnection().getArrivalNs();

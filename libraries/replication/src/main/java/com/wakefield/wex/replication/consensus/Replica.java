@@ -123,10 +123,10 @@ public final class Replica<S extends StateMachine> implements Agent, AutoCloseab
                 .map(Peer::getIndex);
     }
 
-    /** Returns whether the primary is another replica, whose newest status was certainly sent after {@code timeNs}. */
-    public boolean hasPrimaryStatusAfter(long timeNs) {
+    /** Returns a time that precedes the primary's newest status, or {@code Long.MIN_VALUE} without one. */
+    public long getEarliestPrimaryStatusNs() {
         Peer primary = peerSet.findPrimary();
-        return primary != null && primary.hasStatusAfter(timeNs);
+        return primary == null ? Long.MIN_VALUE : primary.getEarliestStatusNs();
     }
 
     /**

@@ -59,8 +59,8 @@ public final class JournalFollower {
     /** Longer than an election, so that an ordinary failover does not mark every book as stale. */
     private static final long MAX_CURRENT_LAG_NS = MILLISECONDS.toNanos(450);
 
-    /** A replica's messages may have taken as long as its last answered probe is old. Later ones confirm nothing. */
-    private static final long MAX_PROBE_AGE_NS = MILLISECONDS.toNanos(1_000);
+    /** A saved position that may be older, by the delays to and from its replica, confirms nothing. */
+    private static final long MAX_POSITION_AGE_NS = MILLISECONDS.toNanos(1_000);
 
     /** A deposed primary rightly lacks the latest entries, but steps down long before this. */
     private static final long MISSING_START_TIMEOUT_NS = MILLISECONDS.toNanos(1_000);
@@ -94,6 +94,7 @@ public final class JournalFollower {
     private final List<ReplicaLink> links = new ArrayList<>();
     private final SavedEntriesDecoder entriesDecoder = new SavedEntriesDecoder();
     private final LinkProbeEncoder probeEncoder = new LinkProbeEncoder();
+    private final LinkProbeReplyDecoder probeReplyDecoder = new LinkProbeReplyDecoder();
     private final LagDetector lagDetector = new LagDetector(MAX_CURRENT_LAG_NS);
     private final ExponentialBackoff moveBackoff = ExponentialBackoff.createForMoves();
     private final @Nullable BatchCompressor compressor;
@@ -296,11 +297,10 @@ public final class JournalFollower {
             return;
         }
         // A replica that is behind this follower cannot confirm that there are no newer entries.
-        if (link.savedPosition >= position && loop.getNowNs() - link.answeredProbeNs <= MAX_PROBE_AGE_NS) {
+        if (link.savedPosition >= position && loop.getNowNs() - link.completeNs <= MAX_POSITION_AGE_NS) {
             confirmedUntilNs = loop.getNowNs() + MAX_CURRENT_LAG_NS;
             if (pendingConfirmedNs <= confirmedNs) {
-                // The replica has stated its saved position after it has answered that probe.
-                pendingConfirmedNs = link.answeredProbeNs;
+                pendingConfirmedNs = link.completeNs;
                 pendingConfirmedPosition = getHighestSavedPosition();
             }
         }
@@ -346,9 +346,10 @@ public final class JournalFollower {
         private long savedPosition;
         private long missingStartDeadlineNs = Long.MAX_VALUE;
 
-        // The send times of the latest probe and of the latest answered one.
+        /** The saved positions that follow the last answer to a probe cover all that was saved before this time. */
+        private long completeNs;
+
         private long sentProbeNs;
-        private long answeredProbeNs;
         private boolean awaitsProbeReply;
 
         ReplicaLink(NodeConfig replica, FollowerOptions options) {
@@ -383,7 +384,8 @@ public final class JournalFollower {
         @Override
         public void onOpen(Connection connection) {
             awaitsProbeReply = false;
-            answeredProbeNs = loop.getNowNs();
+            // Its answer dates the first saved position.
+            sendProbeUnlessPending();
             if (compressor != null) {
                 connection.append(new EnableCompressionEncoder());
             }
@@ -406,7 +408,7 @@ public final class JournalFollower {
                 onStatus(status);
             } else if (frame.getType() == LinkProbeReplyDecoder.TEMPLATE_ID) {
                 awaitsProbeReply = false;
-                answeredProbeNs = sentProbeNs;
+                completeNs = sentProbeNs - frame.decode(probeReplyDecoder).savedAgeNs();
             } else {
                 throw frame.createUnexpectedTypeException();
             }

@@ -84,14 +84,20 @@ public final class LinkProber {
             long appliedPosition,
             int gatewayCount,
             long machineDelayNs) {
-        connection
-                .append(encoder)
-                .timeNs(loop.getClock().getMonotonicNs())
-                .maxQueuedNs(loop.getNowNs() - connection.getArrivalNs())
+        appendReply(loop, connection, encoder)
                 .appliedPosition(appliedPosition)
                 .gatewayCount(gatewayCount)
                 .machineDelayNs(machineDelayNs);
         connection.flushIfDue();
+    }
+
+    /** Appends an answer without its optional fields. The caller sets those, and flushes {@code connection}. */
+    public static LinkProbeReplyEncoder appendReply(
+            EventLoop loop, Connection connection, LinkProbeReplyEncoder encoder) {
+        return connection
+                .append(encoder)
+                .timeNs(loop.getClock().getMonotonicNs())
+                .maxQueuedNs(loop.getNowNs() - connection.getArrivalNs());
     }
 
     public boolean isAwaitingReply() {
