@@ -182,6 +182,9 @@
   <sbe:message name="GatewayFailure" id="99" sinceVersion="4"
     description="From a member, before its login. The payload is the host:port of the gateway that has failed it."/>
 
+  <sbe:message name="ReturnRequest" id="186" sinceVersion="5"
+    description="From a member, after LoginAccepted. The payload is the host:port of the gateway that it prefers."/>
+
   <sbe:message name="SiteToken" id="197" sinceVersion="4"
     description="From a gateway of an exchange with two sites. A member returns the last payload before each Login."/>
 

@@ -384,7 +384,7 @@ final class SessionConnection implements GatewayConnector.Handler {
         List<RetryQueue.Withdrawal> withdrawals = retryQueue.resend(connection, loginNumber, getMinCreationNs());
         connection.flush();
         withdrawals.forEach(this::answerUnavailable);
-        connector.onLoginAccepted(partitionCount);
+        connector.onLoginAccepted();
         listener.onLogin();
     }
 

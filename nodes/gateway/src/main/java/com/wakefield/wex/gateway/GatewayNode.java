@@ -99,7 +99,8 @@ public final class GatewayNode implements ManagedNode, Acceptor {
                 maxTotalBufferedBytes,
                 refusalVerifier,
                 new SessionRedirector(loop, moveLog),
-                this::onGatewayFailure);
+                this::onGatewayFailure,
+                this::onReturnRequest);
         this.loginLimiter = new LoginLimiter(loop, config.tradingDay());
         this.refusalLog = new RefusalLog(loop, config);
         this.requestMeter = new RequestMeter(
@@ -250,6 +251,10 @@ public final class GatewayNode implements ManagedNode, Acceptor {
     /** Only a name from the cluster file reaches the log. */
     private void onGatewayFailure(int session, String endpoint) {
         arrivalLog.addSession(session, balancer.findPeerName(endpoint).orElse("another gateway"));
+    }
+
+    private void onReturnRequest(int session, String endpoint) {
+        balancer.onReturnRequest(session, endpoint);
     }
 
     private final class BalancedGateway implements LocalGateway {

@@ -83,7 +83,7 @@ public final class GatewayConnector implements GatewayWatchdog.Listener {
         this.credentials = credentials;
         this.handler = handler;
         this.watchdog = new GatewayWatchdog(loop, this);
-        this.preferredGateway = new PreferredGateway(loop, credentials, gateways.get(0), this::requestMove);
+        this.preferredGateway = new PreferredGateway(gateways.get(0));
         this.standbyTimer = loop.createTimer(this::openStandby);
         this.moveTimer = loop.createTimer(this::finishMove);
         this.checkTimer = loop.createTimer(this::checkGateway);
@@ -116,8 +116,8 @@ public final class GatewayConnector implements GatewayWatchdog.Listener {
     }
 
     /** The first standby connection precedes trading. A later one waits, to add nothing to a failover's logins. */
-    public void onLoginAccepted(int partitionCount) {
-        preferredGateway.onLoginAccepted(getEndpoint(), partitionCount);
+    public void onLoginAccepted() {
+        preferredGateway.onLoginAccepted(getConnection(), getEndpoint());
         closePrevious();
         skippedCount = 0;
         standbyBackoff.resetDelay();
@@ -132,7 +132,6 @@ public final class GatewayConnector implements GatewayWatchdog.Listener {
 
     public void close() {
         closed = true;
-        preferredGateway.stopQueries();
         closeCheckConnection();
         moveTimer.cancel();
         closeStandby();
@@ -267,7 +266,7 @@ public final class GatewayConnector implements GatewayWatchdog.Listener {
     private void leaveGateway(DisconnectReason reason, String cause) {
         moveTimer.cancel();
         closeCheckConnection();
-        preferredGateway.stopQueries();
+        preferredGateway.onClose(getEndpoint(), reason);
         handler.onClose(getConnection(), reason, cause);
         activateStandby(reason);
     }

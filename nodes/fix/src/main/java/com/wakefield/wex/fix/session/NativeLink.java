@@ -135,11 +135,7 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
         // A member's sessions share a gateway, because each gateway counts its rate limit separately.
         this.gatewayIndex = server.getDirectory()
                 .getFirstGatewayIndex(server.getDirectory().getRules(account).getMemberId());
-        this.preferredGateway = new PreferredGateway(
-                server.getLoop(),
-                server.getDirectory().getNativeCredentials(account),
-                getGateway(),
-                this::moveToGateway);
+        this.preferredGateway = new PreferredGateway(getGateway());
     }
 
     boolean isLoggedIn() {
@@ -241,7 +237,6 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
         retryTimer.cancel();
         reconnectTimer.cancel();
         stopQueries();
-        preferredGateway.stopQueries();
         server.getQueryGroups().removeLink(this);
         unansweredOrders.clear();
         if (prober != null) {
@@ -334,6 +329,7 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
                     account.credentials(),
                     LinkErrors.describeError(reason, message));
         }
+        preferredGateway.onClose(getGateway(), reason);
         gatewayIndex++;
         // After a loss of the journal, skipped numbers could pass the partitions' login, whose rejection reveals it.
         boolean keepsLoginNumber = !hasSentLogin && account.protocol().isTrading() && !hasReplayedDay();
@@ -416,7 +412,7 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
     private void onLoginAccepted() {
         loggedIn = true;
         backoff.resetDelay();
-        preferredGateway.onLoginAccepted(getGateway(), replayEndsByPartition.length);
+        preferredGateway.onLoginAccepted(requireNonNull(connection), getGateway());
         SessionState state = server.getState(account);
         firstRequestId = state.getNextRequestId();
         state.forEachPendingRequest((request, firstLoginNumber) -> {

@@ -75,6 +75,22 @@ class GatewayQueryTest {
         assertThat(countLogins(gateway)).isPositive().isEqualTo(loginCount);
     }
 
+    @Test
+    void shouldOpenNoSocketPerSessionWhileItsFirstGatewayLacksAPartition() {
+        NodeConfig gateway = gateways.get(0);
+        exchange.getProcess(gateway).crash();
+        exchange.runForMs(1_000);
+        int socketCount = countSockets();
+        exchange.getConfig()
+                .getReplicas(0)
+                .forEach(replica -> exchange.getSimulation().getNetwork().partition(gateway.host(), replica.host()));
+
+        exchange.startNode(gateway);
+        exchange.runForMs(25_000);
+
+        assertThat(countSockets()).isEqualTo(socketCount);
+    }
+
     private double countLogins(NodeConfig gateway) {
         return RecordedMetrics.collectFrom(exchange.getNode(gateway)).get("member_connections");
     }

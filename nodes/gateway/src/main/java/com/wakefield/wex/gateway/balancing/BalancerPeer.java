@@ -92,6 +92,15 @@ final class BalancerPeer implements ConnectionHandler {
         returnNs = loop.getNowNs() + Timeouts.DEFAULTS.maxMoveIntervalNs();
     }
 
+    /** Unlike a transfer, it does not postpone the return of the other sessions. */
+    void borrowSession(int session) {
+        if (borrowedSessions.isEmpty()) {
+            returnNs = loop.getNowNs() + Timeouts.DEFAULTS.maxMoveIntervalNs();
+        }
+        maxUnsharedLoginCount = 0;
+        borrowedSessions.set(session);
+    }
+
     boolean isReturnDue(boolean isOverloaded, int loginCount) {
         return !borrowedSessions.isEmpty()
                 && loginCount > maxUnsharedLoginCount

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * Sends the sessions of a slow gateway together to a clearly healthier one, preferably an idle one. The two agree on
  * each transfer, so no coordinator is needed: the receiver checks its own current health and load, and then takes no
  * other sessions until these have arrived. A receiver that had sessions of its own gives these back once their gateway
- * has recovered, or as soon as a surge finds two gateways' sessions on one. A saturated gateway gives a part of its
+ * has recovered, or as soon as a surge finds two gateways' sessions on one. So does one whose sessions have come by a failover. A saturated gateway gives a part of its
  * sessions, for good, to the one with the least load.
  */
 public final class SessionBalancer {
@@ -96,6 +96,11 @@ public final class SessionBalancer {
             }
         }
         return Optional.empty();
+    }
+
+    /** Treats {@code session} as borrowed from the gateway whose order port is {@code endpoint}, if there is one. */
+    public void onReturnRequest(int session, String endpoint) {
+        findPeerName(endpoint).flatMap(this::findPeer).ifPresent(peer -> peer.borrowSession(session));
     }
 
     /** Handles a message from the gateway {@code peerName}. */

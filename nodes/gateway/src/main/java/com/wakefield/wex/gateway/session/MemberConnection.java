@@ -1,5 +1,6 @@
 package com.wakefield.wex.gateway.session;
 
+import com.wakefield.wex.protocol.codec.ReturnRequestDecoder;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -313,6 +314,8 @@ public final class MemberConnection implements ConnectionHandler {
             connection.setHeartbeatIntervalNs(Timeouts.DEFAULTS.standbyIntervalNs());
         } else if (login == null && frame.getType() == GatewayFailureDecoder.TEMPLATE_ID) {
             connections.onGatewayFailure(account.session(), frame.getPayloadText(new GatewayFailureDecoder()));
+        } else if (login != null && frame.getType() == ReturnRequestDecoder.TEMPLATE_ID) {
+            connections.onReturnRequest(account.session(), frame.getPayloadText(new ReturnRequestDecoder()));
         } else if (login == null && frame.getType() == SiteTokenDecoder.TEMPLATE_ID) {
             onSiteToken(frame);
         } else if (login == null && frame.getType() == LoginDecoder.TEMPLATE_ID) {

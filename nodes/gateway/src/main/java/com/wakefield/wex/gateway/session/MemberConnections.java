@@ -39,6 +39,7 @@ public final class MemberConnections {
     private final long maxTotalBufferedBytes;
     private final SessionRedirector redirector;
     private final BiConsumer<Integer, String> failureListener;
+    private final BiConsumer<Integer, String> returnListener;
     private final RefusalVerifier refusalVerifier;
     private final RequestCodecs codecs = RequestCodecs.create();
     private final MergeBudget mergeBudget = new MergeBudget();
@@ -56,11 +57,13 @@ public final class MemberConnections {
             long maxTotalBufferedBytes,
             RefusalVerifier refusalVerifier,
             SessionRedirector redirector,
-            BiConsumer<Integer, String> failureListener) {
+            BiConsumer<Integer, String> failureListener,
+            BiConsumer<Integer, String> returnListener) {
         this.refusalVerifier = refusalVerifier;
         this.maxTotalBufferedBytes = maxTotalBufferedBytes;
         this.redirector = redirector;
         this.failureListener = failureListener;
+        this.returnListener = returnListener;
         this.checkStepTimer = loop.createTimer(this::continueMemoryCheck);
         loop.createTimer(this::startMemoryCheck).scheduleRepeating(MEMORY_CHECK_INTERVAL_NS);
         loop.createTimer(() -> connections.forEach(MemberConnection::trimBuffers))
@@ -86,6 +89,10 @@ public final class MemberConnections {
     /** {@code endpoint} is the member's own text. */
     void onGatewayFailure(int session, String endpoint) {
         failureListener.accept(session, endpoint);
+    }
+
+    void onReturnRequest(int session, String endpoint) {
+        returnListener.accept(session, endpoint);
     }
 
     /** Leaves out the connections of sessions that are logged in at another gateway. */

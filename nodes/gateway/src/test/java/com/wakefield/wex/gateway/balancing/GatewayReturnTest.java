@@ -1,5 +1,8 @@
 package com.wakefield.wex.gateway.balancing;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.cluster.NodeConfig;
@@ -49,6 +52,24 @@ class GatewayReturnTest {
         }
 
         assertThat(countMembers(exchange.getGateway(1))).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"600, 1", "15000, 2"})
+    void shouldStopReturningToAGatewayThatKeepsStalling(int runMs, int maxReturnCount) {
+        exchange.start(firstGateway);
+        exchange.getProcess(firstGateway)
+                .startRepeatedPauses(() -> MILLISECONDS.toNanos(400), () -> MILLISECONDS.toNanos(runMs));
+
+        int returnCount = 0;
+        for (int elapsedMs = 0; elapsedMs < 6 * MAX_RETURN_DELAY_MS; elapsedMs += 20) {
+            boolean hadMember = countMembers(exchange.getGateway(1)) > 0;
+            member.sendOrder();
+            exchange.runForMs(20);
+            returnCount += hadMember && countMembers(exchange.getGateway(1)) == 0 ? 1 : 0;
+        }
+
+        assertThat(returnCount).isLessThanOrEqualTo(maxReturnCount);
     }
 
     private int countMembers(NodeConfig gateway) {

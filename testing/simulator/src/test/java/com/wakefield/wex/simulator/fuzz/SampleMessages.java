@@ -1,5 +1,6 @@
 package com.wakefield.wex.simulator.fuzz;
 
+import com.wakefield.wex.protocol.codec.ReturnRequestEncoder;
 import static com.wakefield.wex.simulator.cluster.SimulatedCluster.TRADING_DAY;
 import static com.wakefield.wex.testsupport.Frames.encode;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -235,6 +236,7 @@ final class SampleMessages {
         return List.of(
                 Frames.encodeLogin(TRADING_DAY, 1),
                 encode(new OpenOrdersQueryEncoder(), query -> query.queryId(1)),
+                encode(new ReturnRequestEncoder(), request -> {}, "gateway:7000".getBytes(StandardCharsets.UTF_8)),
                 Frames.encodeRequest(Action.ENTER, 1, 0, SYMBOL),
                 Frames.encodeRequest(Action.REPLACE, 2, 1, SYMBOL),
                 Frames.encodeRequest(Action.CANCEL, 3, 1, SYMBOL),
