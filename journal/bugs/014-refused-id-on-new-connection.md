@@ -1,6 +1,6 @@
 # Bug 14: An ID that a gateway refused is accepted on a new connection
 
-Status: open.
+Status: fixed.
 
 **Found by.** A limit that was documented after a failing run; an independent tester reproduced it.
 
@@ -56,6 +56,9 @@ then get `DUPLICATE` for new orders. A login could name the highest ID sent, but
 
 **Cost.** Nine bytes in a login. A login without the field is not protected.
 
-**Reopened.** That fix took the marks away from the clients of earlier releases, for which the reported case returned. A gateway again journals a mark for a login without the field:
-within 100 ms, when the connection closes, and before any login. It keeps the mark only in memory. The proof above covers what remains: the gateway fails or is cut off first, or a login elsewhere overtakes the mark.
-`EarlierClientTest` has the fixed cases, and `shouldNotAcceptAnIdThatWasRefusedInAnOutageByAGatewayThatThenFailed` is expected to fail. Logins with the field are not affected.
+**Reopened.** That fix took the marks away from the clients of earlier releases, for which the reported case returned. A gateway then again journaled a mark after its `BUSY`, which left the case of the proof above.
+
+**Fix for those clients.** The proof excludes only a `BUSY` that is both prompt and true. For a login without the field, the gateway now holds each final refusal until a status of that same login shows a mark that covers it.
+After 30 ms by default, or without a responsive primary, it answers `UNAVAILABLE`, which promises nothing about other copies. The [journal](../logins-and-resends.md#clients-of-earlier-releases) has the cost.
+
+**Test.** `EarlierClientTest.shouldNotAcceptAnIdThatWasRefusedByAGatewayThatThenFailed` and `shouldAnswerUnavailableIfTheRefusalCannotBeSaved`.

@@ -1,6 +1,6 @@
 # Bug 62: A gateway's BUSY for an order that a later login has filled
 
-Status: open.
+Status: fixed.
 
 **Found by.** An independent tester of the promises.
 
@@ -22,5 +22,8 @@ The client library is not affected, because it closes a connection before it log
 
 **Cost.** None.
 
-**Reopened.** For a login without the field, the reported case returned. Such a login again gets `UNAVAILABLE` from a gateway that has suspected a cut for 80 ms. With 250 ms the reported case still failed, because an idle gateway notices the cut up to 220 ms late. Before that it can still get `BUSY`,
-as `EarlierClientTest.shouldNotAnswerBusyForAnOrderThatALaterLoginHasEnteredAtTheStartOfACut` shows, which is expected to fail. Logins with the field are not affected.
+**Reopened.** For a login without the field, the reported case returned. `UNAVAILABLE` from a gateway that had suspected a cut for 80 ms fixed that case, but not the start of a cut.
+
+**Fix for those clients.** Their `BUSY` [waits for a saved mark](014-refused-id-on-new-connection.md), and a superseded login's mark has no effect. No threshold remains.
+
+**Test.** `EarlierClientTest.shouldNotAnswerBusyForAnOrderThatALaterLoginHasEnteredAtTheStartOfACut` and `shouldNotTakeTheMarkOfALaterLoginForItsOwn`.

@@ -17,6 +17,12 @@ test=gateway.session.ResumeAfterRestoreTest#shouldLetOnlyTheSameRunOfAVersion2Cl
 test=gateway.forwarding.GatewayRefusalTest#shouldNotAcceptARefusedIdOnANewConnection \
   define_mutation drop-the-highest-sent-id-of-a-login MemberLogin \
   '.highestSentOrderId(highestSentOrderId)' '.highestSentOrderId(0)'
+test=gateway.session.EarlierClientTest#shouldAnswerUnavailableIfTheRefusalCannotBeSaved \
+  define_mutation answer-busy-before-the-mark-is-saved SessionRoute \
+  'isFinal && heldRefusals != null' 'false'
+test=gateway.session.EarlierClientTest#shouldNotExpireHeldOrdersForAMark \
+  define_mutation end-a-hold-for-a-mark InputReceiver \
+  'if (!heldOrders.tryHold(input, 0)) {' 'heldOrders.releaseAll(); {'
 test=gateway.session.LoginConfirmationTest#shouldApplyAClosedLoginOnlyWhereItWasConfirmed \
   define_mutation list-no-unconfirmed-partition MemberLogin \
   'index -> !routes[index].isConfirmed()' 'index -> false'

@@ -57,7 +57,7 @@
     <field name="session" id="1" type="int32"/>
   </sbe:message>
 
-  <sbe:message name="SessionStatus" id="55" description="Follows a replay batch, a login, or skipped live reports.">
+  <sbe:message name="SessionStatus" id="55" description="Follows a replay batch, a login, a mark, or skipped live reports.">
     <field name="loginToken" id="1" type="int64"/>
     <field name="highestOrderId" id="2" type="int64"/>
     <field name="lastReportSequence" id="3" type="int64"/>

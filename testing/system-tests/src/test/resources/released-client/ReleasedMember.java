@@ -58,7 +58,7 @@ public final class ReleasedMember {
         sendUntilAdmitted(() -> trader.replace(++orderId, bidId, ACME, 90, PRICE));
         sendUntilAdmitted(() -> trader.cancel(bidId, ACME));
         sendUntilAdmitted(() -> trader.massCancel(++orderId, Symbols.ALL));
-        System.out.println("reports " + reports.stream().filter(type -> type != ReportType.BUSY).toList());
+        System.out.println("reports " + reports.stream().filter(type -> type != ReportType.BUSY && type != ReportType.UNAVAILABLE).toList());
         loop.runUntil(() -> feed.findBook(ACME) != null && feed.findBook(ACME).getVolume() > 0, 0);
         System.out.println("volume " + feed.findBook(ACME).getVolume());
 

@@ -156,8 +156,9 @@ final class InputReceiver {
     void onMarkInput(Frame input) {
         MarkInputDecoder mark = input.decode(new MarkInputDecoder());
         checkInput(input, mark.session(), input.getPayloadLength(mark));
-        heldOrders.releaseAll();
-        append(input, mark.session(), 0);
+        if (!heldOrders.tryHold(input, 0)) {
+            append(input, mark.session(), 0);
+        }
     }
 
     // A malformed input must not be journaled: it would stop every replica, again at each replay.
@@ -176,7 +177,11 @@ final class InputReceiver {
     }
 
     private void appendHeldOrder(Frame input) {
-        append(input, input.decode(heldOrderDecoder).session(), 0);
+        boolean isOrder = input.getType() == OrderInputDecoder.TEMPLATE_ID;
+        int session = isOrder
+                ? input.decode(heldOrderDecoder).session()
+                : input.decode(new MarkInputDecoder()).session();
+        append(input, session, 0);
     }
 
     /** Returns whether {@code input} is new to the journal. It has waited {@code waitNs} beyond its queuedUs. */

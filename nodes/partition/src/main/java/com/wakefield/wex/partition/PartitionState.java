@@ -1,5 +1,6 @@
 package com.wakefield.wex.partition;
 
+import com.wakefield.wex.protocol.codec.MarkInputDecoder;
 import static java.util.Objects.requireNonNull;
 
 import com.wakefield.wex.matching.MatchingEngine;
@@ -52,8 +53,8 @@ public final class PartitionState implements StateMachine {
         /** {@code batch} is part of one entry, and is valid during the call. */
         void onReports(ReportBatch batch);
 
-        /** A login of {@code session} has been accepted or refused. */
-        void onLogin(int session);
+        /** A login or a mark of {@code session} has been accepted or refused. */
+        void onStatusChange(int session);
 
         /** Precedes the batch of the report that {@code step} names. */
         default void onClockStep(int session, ClockSteps.Step step) {}
@@ -290,6 +291,8 @@ public final class PartitionState implements StateMachine {
         } else if (input.getType() == LoginInputDecoder.TEMPLATE_ID) {
             firstLoginTimes.recordLogin(input.decode(loginDecoder).session(), timestampNs);
             onLogin(loginDecoder);
+        } else if (input.getType() == MarkInputDecoder.TEMPLATE_ID && listener != null) {
+            listener.onStatusChange(input.decode(new MarkInputDecoder()).session());
         } else if (input.getType() == LoginRenewalInputDecoder.TEMPLATE_ID) {
             streamHistories.renewLogin(
                     input.decode(new LoginRenewalInputDecoder()).session());
@@ -304,7 +307,7 @@ public final class PartitionState implements StateMachine {
             clientLogins.onLogin(login);
         }
         if (listener != null) {
-            listener.onLogin(login.session());
+            listener.onStatusChange(login.session());
         }
     }
 

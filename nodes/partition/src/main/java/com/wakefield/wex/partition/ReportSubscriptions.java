@@ -153,7 +153,7 @@ final class ReportSubscriptions implements PartitionState.Listener {
     }
 
     @Override
-    public void onLogin(int session) {
+    public void onStatusChange(int session) {
         publishFrame(session, encodeStatus(session, false));
     }
 

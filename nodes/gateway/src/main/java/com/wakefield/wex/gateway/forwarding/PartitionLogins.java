@@ -1,5 +1,13 @@
 package com.wakefield.wex.gateway.forwarding;
 
+import com.wakefield.wex.protocol.codec.LoginInputEncoder;
+import com.wakefield.wex.protocol.codec.LoginInputDecoder;
+import com.wakefield.wex.protocol.LoginFlags;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.transport.Timer;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.wakefield.wex.gateway.routing.PrimaryLocator;
 import com.wakefield.wex.gateway.routing.ReplicaLink;
 import com.wakefield.wex.protocol.Booleans;
@@ -18,15 +26,22 @@ public final class PartitionLogins {
         void onSessionInUse(SessionInUseDecoder refusal);
     }
 
+    /** A mark interrupts the matcher's pipeline, so those of an overload share few entries. */
+    private static final long MARK_INTERVAL_NS = MILLISECONDS.toNanos(1);
+
+    private final EventLoop loop;
     private final PrimaryLocator locator;
     private final InputForwarder forwarder;
     private final Map<LoginId, SessionInUseListener> connectedLogins = new LinkedHashMap<>();
     private final Map<LoginId, DirectBuffer> unsentInputs = new LinkedHashMap<>();
 
-    private final DeferredInputs deferredInputs;
+    private final Map<Integer, UnsafeBuffer> closedLoginsBySession = new LinkedHashMap<>();
+    private final Set<HeldRefusals> heldRefusals = new LinkedHashSet<>();
+    private final Timer refusalTimer;
 
     PartitionLogins(EventLoop loop, PrimaryLocator locator, InputForwarder forwarder) {
-        this.deferredInputs = new DeferredInputs(loop, forwarder, this::forwardInputs);
+        this.loop = loop;
+        this.refusalTimer = loop.createTimer(this::pollRefusals);
         this.locator = locator;
         this.forwarder = forwarder;
     }
@@ -54,15 +69,24 @@ public final class PartitionLogins {
         forwardInputs();
     }
 
-    /** Forwards {@code input} although its login has closed. See {@link DeferredInputs}. */
+    /**
+     * Changes and forwards the LoginInput {@code input} although its login has closed. A client from before protocol
+     * version 4 takes an accepted login's cancel on disconnect to apply in all partitions.
+     */
     public void submitClosedLogin(UnsafeBuffer input) {
-        deferredInputs.addClosedLogin(input);
+        LoginInputDecoder login = new Frame().wrap(input, 0).decode(new LoginInputDecoder());
+        new LoginInputEncoder().wrap(input, Frame.HEADER_LENGTH).loginFlags((short)
+                (login.loginFlags() | LoginFlags.CLOSED));
+        closedLoginsBySession.put(login.session(), input);
         forwardInputs();
     }
 
-    /** Makes a later copy of a refused order get BUSY. See {@link DeferredInputs}. */
-    void submitRefusal(LoginId login, long orderId) {
-        deferredInputs.addRefusal(login, orderId);
+    /** Polls {@code refusals} until none remain. */
+    void watchRefusals(HeldRefusals refusals) {
+        heldRefusals.add(refusals);
+        if (!refusalTimer.isScheduled()) {
+            refusalTimer.schedule(0);
+        }
     }
 
     void onSessionInUse(SessionInUseDecoder refusal) {
@@ -79,9 +103,17 @@ public final class PartitionLogins {
     /** A login does not wait for credit: until it is sequenced, older connections trade and its grace period runs. */
     void forwardInputs() {
         if (locator.hasResponsivePrimary()) {
-            deferredInputs.forwardInputs();
+            closedLoginsBySession.forEach(forwarder::forwardLogin);
+            closedLoginsBySession.clear();
             unsentInputs.forEach((login, input) -> forwarder.forwardLogin(login.session(), input));
             unsentInputs.clear();
+        }
+    }
+
+    private void pollRefusals() {
+        heldRefusals.removeIf(refusals -> !refusals.pollRefusals(loop.getNowNs()));
+        if (!heldRefusals.isEmpty()) {
+            refusalTimer.schedule(MARK_INTERVAL_NS);
         }
     }
 

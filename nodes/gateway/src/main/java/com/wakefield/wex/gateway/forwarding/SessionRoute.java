@@ -1,11 +1,11 @@
 package com.wakefield.wex.gateway.forwarding;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.wakefield.wex.gateway.forwarding.PendingInputQueue.InputConsumer;
 import com.wakefield.wex.gateway.forwarding.PendingInputQueue.InputPredicate;
 import com.wakefield.wex.gateway.reports.MemberOutput;
-import com.wakefield.wex.gateway.routing.PrimaryLocator;
 import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.OrderFlags;
@@ -19,7 +19,6 @@ import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
 import com.wakefield.wex.protocol.codec.SessionStatusDecoder;
 import com.wakefield.wex.transport.EventLoop;
-import com.wakefield.wex.transport.liveness.Timeouts;
 import com.wakefield.wex.transport.metrics.StageLatencies.Stage;
 import com.wakefield.wex.transport.timing.OrderLimits;
 import com.wakefield.wex.transport.timing.RefusalCause;
@@ -47,8 +46,7 @@ public final class SessionRoute {
     private final OrderLimits limits;
     private final MemberOutput output;
     private final int session;
-    private final LoginId login;
-    private final boolean namesSentOrders;
+    private final @Nullable HeldRefusals heldRefusals;
     private final int memberSessionCount;
     private final PendingInputQueue pendingInputs = new PendingInputQueue();
     private final CancelPacer cancelPacer = new CancelPacer();
@@ -80,8 +78,7 @@ public final class SessionRoute {
             boolean namesSentOrders,
             int memberSessionCount) {
         this.memberSessionCount = memberSessionCount;
-        this.login = login;
-        this.namesSentOrders = namesSentOrders;
+        this.heldRefusals = namesSentOrders ? null : new HeldRefusals(partition, output, login);
         this.loop = loop;
         this.partition = partition;
         this.forwarder = partition.getForwarder();
@@ -121,6 +118,16 @@ public final class SessionRoute {
 
     public void trimBuffers() {
         pendingInputs.trimCapacity();
+        if (heldRefusals != null) {
+            heldRefusals.trimCapacity();
+        }
+    }
+
+    /** {@code status} shows this login as the session's current one. */
+    public void onStatus(SessionStatusDecoder status) {
+        if (heldRefusals != null) {
+            heldRefusals.onSavedMark(status.highestOrderId());
+        }
     }
 
     /** The partition has accepted the login, as {@code status} shows. */
@@ -154,17 +161,18 @@ public final class SessionRoute {
      * UNAVAILABLE.
      */
     void refuseOrder(OrderInputDecoder input, ReportType type, Reason reason) {
-        boolean isFinal = isUnusedId(input.request(), Booleans.decode(input.knownDuplicate()))
-                && (namesSentOrders || !mayBeSuperseded());
-        if (isFinal && !namesSentOrders) {
-            partition.getLogins().submitRefusal(login, input.request().orderId());
-        }
-        output.refuse(
+        boolean isFinal = isUnusedId(input.request(), Booleans.decode(input.knownDuplicate()));
+        Frame refusal = output.encodeRefusal(
                 input.request(),
                 attributes.wrap(input),
                 partition.getIndex(),
                 isFinal ? type : ReportType.UNAVAILABLE,
                 reason);
+        if (isFinal && heldRefusals != null) {
+            heldRefusals.addRefusal(refusal, loop.getNowNs() + limits.getMaxDelayNs());
+        } else {
+            output.sendRefusal(refusal);
+        }
     }
 
     /** Removes the pending inputs that {@code filter} does not accept. The others keep their order. */
@@ -203,13 +211,9 @@ public final class SessionRoute {
     public void close() {
         closed = true;
         pendingInputs.clear();
-    }
-
-    /** Returns whether the client may have had a copy accepted through another gateway. An election takes less. */
-    private boolean mayBeSuperseded() {
-        PrimaryLocator locator = partition.getLocator();
-        return locator.getReachability().mayBeCutOff()
-                && locator.getOutageDurationNs() >= Timeouts.DEFAULTS.gatewayTimeoutNs();
+        if (heldRefusals != null) {
+            heldRefusals.clear();
+        }
     }
 
     private boolean isHeldTooLong(OrderInputDecoder input, long arrivalNs) {

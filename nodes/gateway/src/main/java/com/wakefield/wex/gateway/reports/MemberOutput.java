@@ -69,7 +69,17 @@ public final class MemberOutput implements ReportSink {
     /** Answers a request that was not sent to a partition. */
     public void refuse(
             RequestDecoder request, Attributes attributes, int partition, ReportType reportType, Reason reason) {
-        send(refusal.encode(request, attributes, session, partition, reportType, reason));
+        sendRefusal(encodeRefusal(request, attributes, partition, reportType, reason));
+    }
+
+    /** Returns the frame that {@link #refuse} would send, which is valid until the next refusal. */
+    public Frame encodeRefusal(
+            RequestDecoder request, Attributes attributes, int partition, ReportType reportType, Reason reason) {
+        return refusal.encode(request, attributes, session, partition, reportType, reason);
+    }
+
+    public void sendRefusal(Frame report) {
+        send(report);
         if (!hasCapacity()) {
             updateReadInterest();
         }

@@ -252,6 +252,8 @@ public final class MemberLogin {
             rejectPosition(partition, stream, status.loginNumber());
         } else if (status.loginToken() == id.token() && !isConfirmed) {
             confirmPartition(partition, stream, status);
+        } else if (status.loginToken() == id.token()) {
+            routes[partition].onStatus(status);
         } else if (!isConfirmed && effectProbes[partition].precedes(status)) {
             disconnect("the login has had no effect in partition " + partition + "; log in again");
         }

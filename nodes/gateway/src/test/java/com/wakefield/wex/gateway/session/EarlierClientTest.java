@@ -1,5 +1,7 @@
 package com.wakefield.wex.gateway.session;
 
+import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
+import java.time.Duration;
 import static com.wakefield.wex.gateway.TestExchange.ACME;
 import static com.wakefield.wex.protocol.codec.ReportType.BUSY;
 import static com.wakefield.wex.protocol.codec.ReportType.CANCELED;
@@ -41,23 +43,58 @@ class EarlierClientTest {
     }
 
     @Test
-    void shouldNotAcceptAnIdThatWasRefusedInAnOutage() {
-        refuseFirstIdInAnOutage();
-        exchange.resumePartition(0);
-        exchange.runForMs(2_000);
+    void shouldNotAcceptAnIdThatWasRefusedByAGatewayThatThenFailed() {
+        PlainMember member = logIn(0, 1, 0);
+        long requestId = member.sendOrder(ACME, EXPIRED_QUEUED_US);
+        exchange.waitUntil(() -> !member.getAnswers(requestId).isEmpty());
 
+        exchange.getProcess(exchange.getGateway(0)).getHost().losePower();
+
+        assertThat(member.getAnswers(requestId).get(0).reportType()).isEqualTo(BUSY);
         assertOnlyFirstIdIsUsed(logIn(1, 2, 0));
     }
 
-    @Test
-    @ExpectedFailure(bug = 14, message = "the answer to a refused ID")
-    void shouldNotAcceptAnIdThatWasRefusedInAnOutageByAGatewayThatThenFailed() {
-        refuseFirstIdInAnOutage();
-        exchange.getProcess(exchange.getGateway(0)).crash();
-        exchange.resumePartition(0);
-        exchange.runForMs(2_000);
+    @ParameterizedTest
+    @CsvSource({"0, 32", "2000, 7"})
+    void shouldAnswerUnavailableIfTheRefusalCannotBeSaved(int outageMs, int timeoutMs) {
+        PlainMember member = logIn(0, 1, 0);
+        exchange.pauseNodes(exchange.getBackups(0));
+        exchange.runForMs(outageMs);
 
-        assertOnlyFirstIdIsUsed(logIn(1, 2, 0));
+        long requestId = member.sendOrder(ACME, EXPIRED_QUEUED_US);
+
+        assertThat(member.waitForAnswer(requestId, timeoutMs).reportType()).isEqualTo(UNAVAILABLE);
+    }
+
+    @Test
+    void shouldAnswerEachOrderOfALongOverloadWithBusy() {
+        PlainMember member = logIn(0, 1, 0);
+
+        for (int count = 0; count < 1_000; count++) {
+            member.sendOrder(ACME, EXPIRED_QUEUED_US);
+            exchange.getSimulation().runFor(Duration.ofNanos(100_000));
+        }
+        exchange.runForMs(5);
+
+        assertThat(member.getReports()).hasSize(1_000).allMatch(report -> report.reportType() == BUSY);
+    }
+
+    @Test
+    void shouldNotExpireHeldOrdersForAMark() {
+        PlainMember member = logIn(0, 1, 0);
+        PlainMember other = new PlainMember(exchange, 2);
+        exchange.getReplicas(0)
+                .forEach(replica ->
+                        exchange.getProcess(replica).getHost().getDisk("data").stallSyncs(15_000_000));
+        other.sendOrder(ACME);
+        exchange.runForMs(8);
+        long heldRequestId = other.sendOrder(ACME);
+        exchange.runForMs(1);
+
+        long refusedRequestId = member.sendOrder(ACME, EXPIRED_QUEUED_US);
+
+        assertThat(other.waitForAnswer(heldRequestId).reportType()).isEqualTo(ACCEPTED);
+        assertThat(member.waitForAnswer(refusedRequestId).reportType()).isEqualTo(BUSY);
     }
 
     @Test
@@ -66,9 +103,26 @@ class EarlierClientTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 62, message = "the answer on the older connection")
     void shouldNotAnswerBusyForAnOrderThatALaterLoginHasEnteredAtTheStartOfACut() {
         assertOlderConnectionIsNotToldBusy(0);
+    }
+
+    @Test
+    void shouldNotTakeTheMarkOfALaterLoginForItsOwn() {
+        PlainMember member = logIn(0, 1, 0);
+        exchange.getReplicas(0)
+                .forEach(replica ->
+                        exchange.getLink(replica, exchange.getGateway(0)).setFixedDelayNs(10_000_000));
+        exchange.getReplicas(1)
+                .forEach(replica ->
+                        exchange.getLink(replica, exchange.getGateway(0)).setFixedDelayNs(10_000_000));
+        logIn(1, 2, 0).enterOrder(ACME);
+
+        member.sendOrder(ACME, EXPIRED_QUEUED_US);
+        exchange.runForMs(100);
+
+        assertThat(member.getReports()).noneMatch(report -> report.reportType() == BUSY);
+        assertThat(member.getConnection().getCloseText()).contains("SUPERSEDED");
     }
 
     @ParameterizedTest
@@ -110,12 +164,6 @@ class EarlierClientTest {
                 gatewayIndex,
                 VERSION,
                 login -> login.loginNumber(loginNumber).cancelOnDisconnectMs(gracePeriodMs));
-    }
-
-    private void refuseFirstIdInAnOutage() {
-        PlainMember member = logIn(0, 1, 0);
-        exchange.pausePartition(0);
-        assertThat(member.waitForAnswer(member.sendOrder(ACME)).reportType()).isEqualTo(BUSY);
     }
 
     private static void assertOnlyFirstIdIsUsed(PlainMember nextLogin) {

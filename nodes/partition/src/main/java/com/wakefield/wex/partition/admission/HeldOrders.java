@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import org.agrona.BitUtil;
 
 /**
- * The {@code OrderInput} frames of one link that wait while the {@link BacklogMonitor} holds orders, and those that
+ * The orders and marks of one link that wait while the {@link BacklogMonitor} holds orders, and those that
  * arrive behind them. The gateway's window bounds their number. Only the wait outside a hold is added to
  * {@code queuedUs}.
  */
@@ -63,9 +63,11 @@ public final class HeldOrders {
         for (int remaining = count; remaining > 0; remaining--) {
             int offset = slots.getHeadOffset();
             long waitNs = backlog.getAdmissionTimeNs() - slots.getBuffer().getLong(offset);
-            frame.wrap(slots.getBuffer(), offset + FRAME_OFFSET).decode(decoder);
-            encoder.wrap(slots.getBuffer(), decoder.offset())
-                    .queuedUs(Requests.toQueuedUs(MICROSECONDS.toNanos(decoder.queuedUs()) + waitNs));
+            if (frame.wrap(slots.getBuffer(), offset + FRAME_OFFSET).getType() == OrderInputDecoder.TEMPLATE_ID) {
+                frame.decode(decoder);
+                encoder.wrap(slots.getBuffer(), decoder.offset())
+                        .queuedUs(Requests.toQueuedUs(MICROSECONDS.toNanos(decoder.queuedUs()) + waitNs));
+            }
             slots.removeSlots(1);
             consumer.accept(frame);
         }
