@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** One answered query counted as a recovery, and a failed return changed nothing.
 
-**Fix.** The current gateway [now decides](1166-return-queries-exhaust-descriptors.md), by the other's measured delay. Rare stalls do not show in that, so a session also gives up a gateway that has been silent for it twice.
+**Fix.** The current gateway [now decides](1166-return-queries-exhaust-descriptors.md), by the other's measured delay. On a crowded host that still allowed a return in 100 s, and rare stalls hardly show in it. So a session also gives up a gateway that it has left for its silence.
 
-**Test.** `GatewayReturnTest.shouldStopReturningToAGatewayThatKeepsStalling`: at most 1 and 2 returns in 144 s, against 8 and 6.
+**Test.** `GatewayReturnTest.shouldStopReturningToAGatewayThatKeepsStalling`: only the return after the restart in 144 s, against 8 and 6.
 
-**Cost.** After a gateway's second long pause, its sessions stay where they have gone, until a saturation moves them.
+**Cost.** After a gateway's long pause or loss of power, its sessions stay where they have gone, until a saturation moves them.

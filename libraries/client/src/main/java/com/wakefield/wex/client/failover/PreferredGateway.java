@@ -1,5 +1,6 @@
 package com.wakefield.wex.client.failover;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.wakefield.wex.protocol.codec.DisconnectReason;
@@ -13,36 +14,31 @@ import org.agrona.concurrent.UnsafeBuffer;
  * The session names it to any other gateway, which watches its health for all such sessions and sends them back.
  */
 public final class PreferredGateway {
-    /** A gateway can look healthy to its peers and yet be silent for this session, or stall only now and then. */
-    private static final int MAX_TIMEOUT_COUNT = 2;
-
-    private Endpoint endpoint;
-    private int timeoutCount;
+    private @Nullable Endpoint endpoint;
 
     public PreferredGateway(Endpoint endpoint) {
         this.endpoint = endpoint;
     }
 
     public void setEndpoint(Endpoint newEndpoint) {
-        if (!newEndpoint.equals(endpoint)) {
-            endpoint = newEndpoint;
-            timeoutCount = 0;
-        }
+        endpoint = newEndpoint;
     }
 
-    /** The session's connection to {@code gateway}, or its attempt to open one, has ended. */
+    /**
+     * The session's connection to {@code gateway}, or its attempt to open one, has ended. A silent gateway is given up:
+     * between its stalls it can look healthy to its peers.
+     */
     public void onClose(Endpoint gateway, DisconnectReason reason) {
         if (reason == DisconnectReason.TIMEOUT && gateway.equals(endpoint)) {
-            timeoutCount++;
+            endpoint = null;
         }
     }
 
     /** {@code connection} leads to {@code gateway}. */
     public void onLoginAccepted(Connection connection, Endpoint gateway) {
-        if (timeoutCount >= MAX_TIMEOUT_COUNT) {
-            setEndpoint(gateway);
-        }
-        if (!gateway.equals(endpoint)) {
+        if (endpoint == null) {
+            endpoint = gateway;
+        } else if (!gateway.equals(endpoint)) {
             byte[] text = endpoint.toString().getBytes(UTF_8);
             connection.append(new ReturnRequestEncoder(), new UnsafeBuffer(text), 0, text.length);
         }

@@ -1,6 +1,6 @@
 package com.wakefield.wex.gateway.balancing;
 
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -55,8 +55,8 @@ class GatewayReturnTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"600, 1", "15000, 2"})
-    void shouldStopReturningToAGatewayThatKeepsStalling(int runMs, int maxReturnCount) {
+    @ValueSource(ints = {600, 15_000})
+    void shouldStopReturningToAGatewayThatKeepsStalling(int runMs) {
         exchange.start(firstGateway);
         exchange.getProcess(firstGateway)
                 .startRepeatedPauses(() -> MILLISECONDS.toNanos(400), () -> MILLISECONDS.toNanos(runMs));
@@ -69,7 +69,7 @@ class GatewayReturnTest {
             returnCount += hadMember && countMembers(exchange.getGateway(1)) == 0 ? 1 : 0;
         }
 
-        assertThat(returnCount).isLessThanOrEqualTo(maxReturnCount);
+        assertThat(returnCount).isOne();
     }
 
     private int countMembers(NodeConfig gateway) {
