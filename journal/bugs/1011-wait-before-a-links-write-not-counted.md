@@ -17,7 +17,7 @@ The same code had a second fault. It moved the order's arrival back by the state
 
 **Cost.** If the network delays only the rest of a batch, that counts as a queue. A batch holds at most 0.2 ms of one gateway's orders.
 
-**Not covered.** A batch whose `InputTime` itself stays behind a full socket is dated by the primary's socket alone. Its deadline still holds.
+**Not covered.** A batch whose `InputTime` itself stays behind a full socket is [bug 1169](1169-wait-behind-a-full-socket-not-counted.md).
 
 ## The simulator's own part
 

@@ -159,6 +159,11 @@ public final class Connection {
         return output.getWrittenBytes() - socket.readUnacknowledgedBytes();
     }
 
+    /** Returns whether a write can compress the output, which moves its frames. */
+    public boolean mayCompress() {
+        return output.hasCompressor();
+    }
+
     /** See {@link OutputBuffer#trimCapacity}. */
     public void trimOutputBuffer() {
         outputBuffer.trimCapacity();

@@ -116,7 +116,7 @@ public final class EventLoop implements AutoCloseable {
     }
 
     /** Returns when this iteration's poll ended. Input that has arrived since then may be unread. */
-    long getWorkStartNs() {
+    public long getWorkStartNs() {
         return workStartNs;
     }
 

@@ -98,6 +98,10 @@ public final class ConnectionOutput {
         return blocked;
     }
 
+    public boolean hasCompressor() {
+        return compressor != null;
+    }
+
     public void prioritize() {
         group = scheduler.getGroup(true);
     }

@@ -13,8 +13,11 @@ public final class InputTimeWriter {
     private final Connection connection;
     private final InputTimeEncoder encoder = new InputTimeEncoder();
 
-    /** For each unwritten message, its offset in the pending output and the time at which it was appended. */
-    private final LongArrayQueue unwrittenMessages = new LongArrayQueue();
+    /** For each message that may be unwritten, its offset in the TCP stream and the time at which it was appended. */
+    private final LongArrayQueue messages = new LongArrayQueue();
+
+    /** The last of those, which no write has been offered yet. */
+    private int newMessageCount;
 
     public InputTimeWriter(EventLoop loop, Connection connection) {
         this.loop = loop;
@@ -24,23 +27,35 @@ public final class InputTimeWriter {
 
     /** Starts a batch of inputs at the event loop's time, which is {@code sentNs} on the primary's clock. */
     public void append(long sentNs) {
-        int offset = connection.getPendingBytes();
+        long streamOffset = connection.getOutputEndOffset();
         connection.append(encoder).sentNs(sentNs);
         if (connection.isOpen()) {
-            unwrittenMessages.addLong(offset);
-            unwrittenMessages.addLong(loop.getNowNs());
+            messages.addLong(streamOffset);
+            messages.addLong(loop.getNowNs());
+            newMessageCount++;
         }
     }
 
     public boolean hasUnwrittenBatch() {
-        return !unwrittenMessages.isEmpty();
+        return newMessageCount > 0;
     }
 
+    /** A message that a full socket has left behind is completed again for each further write. */
     private void completeMessages(OutputBuffer output) {
-        while (!unwrittenMessages.isEmpty()) {
-            int offset = output.getStartOffset() + (int) unwrittenMessages.removeLong();
-            encoder.wrap(output.getBuffer(), offset + Frame.HEADER_LENGTH)
-                    .queuedNs(loop.getRunningClock().measureSinceNs(unwrittenMessages.removeLong()));
+        long writtenBytes = connection.getOutputEndOffset() - output.getPendingBytes();
+        for (int remaining = messages.size() / 2; remaining > 0; remaining--) {
+            long streamOffset = messages.removeLong();
+            long appendNs = messages.removeLong();
+            if (remaining <= newMessageCount || (connection.isWriteBlocked() && streamOffset >= writtenBytes)) {
+                int offset = output.getStartOffset() + (int) (streamOffset - writtenBytes);
+                encoder.wrap(output.getBuffer(), offset + Frame.HEADER_LENGTH)
+                        .queuedNs(loop.getRunningClock().measureSinceNs(appendNs));
+                if (!connection.mayCompress()) {
+                    messages.addLong(streamOffset);
+                    messages.addLong(appendNs);
+                }
+            }
         }
+        newMessageCount = 0;
     }
 }

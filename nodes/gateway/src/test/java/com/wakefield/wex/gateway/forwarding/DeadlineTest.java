@@ -9,10 +9,12 @@ import com.wakefield.wex.gateway.TestExchange;
 import com.wakefield.wex.gateway.TimedMember;
 import com.wakefield.wex.gateway.TimedMember.Answer;
 import com.wakefield.wex.protocol.codec.ReportType;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.RecordedMetrics;
 import com.wakefield.wex.testsupport.SimulatedLink;
 import com.wakefield.wex.testsupport.SimulatedNetwork;
 import com.wakefield.wex.testsupport.SimulatedProcess;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -249,6 +251,40 @@ class DeadlineTest {
     }
 
     @Test
+    void shouldCountTheGatewaysWorkForABatchBehindAFullSocket() {
+        assertBatchBehindAFullSocketIsBusy(500);
+    }
+
+    @Test
+    @ExpectedFailure(bug = 1169, message = "the answer to the last order")
+    void shouldCountTheGatewaysWorkForACompressedBatchBehindAFullSocket() {
+        exchange.getLink(exchange.getGateway(0), exchange.getPrimary(0)).setFixedDelayNs(600_000);
+        exchange.runForMs(20_000);
+
+        assertBatchBehindAFullSocketIsBusy(150);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, ACCEPTED", "6, BUSY"})
+    void shouldCountTheLongStepThatEndsAHold(int workMs, ReportType expectedType) {
+        SimulatedProcess primary = routeThrough(Hop.PRIMARY);
+        exchange.pauseNodes(exchange.getBackups(0));
+        member.sendOrder();
+        exchange.runForMs(8);
+        member.sendOrder();
+        exchange.runForMs(2);
+        primary.pause();
+        exchange.getBackups(0).forEach(backup -> exchange.getProcess(backup).resume());
+        exchange.runForMs(3);
+
+        // Tasks run between an iteration's reads and its matching.
+        primary.execute(() -> primary.chargeCpuTime(MILLISECONDS.toNanos(workMs)));
+        primary.resume();
+
+        assertThat(member.takeAnswers()).extracting(Answer::type).containsExactly(ReportType.ACCEPTED, expectedType);
+    }
+
+    @Test
     void shouldRefuseAnOrderOnAnIdlePartitionWhoseBackupsAreSilent() {
         // Recent pauses lengthen the timeout after which a primary considers a backup dead.
         exchange.pauseNodes(exchange.getBackups(0));
@@ -282,6 +318,35 @@ class DeadlineTest {
                 .hasSizeBetween(1, 8)
                 .allMatch(answer -> answer.sequencingDelayNs() < MILLISECONDS.toNanos(1))
                 .allMatch(answer -> answer.answerDelayNs() > MILLISECONDS.toNanos(990));
+    }
+
+    /**
+     * The first batch fills the socket. The second follows while the gateway cannot write, and waits for its iterations
+     * of 1 ms.
+     */
+    private void assertBatchBehindAFullSocketIsBusy(int socketBufferBytes) {
+        SimulatedProcess gateway = routeThrough(Hop.GATEWAY);
+        SimulatedProcess primary = exchange.getProcess(exchange.getPrimary(0));
+        gateway.enableWriteDelay();
+        primary.pause();
+        gateway.pause();
+        for (int count = 0; count < 100; count++) {
+            member.sendOrder();
+        }
+        exchange.runForMs(1);
+        exchange.getSimulation().getNetwork().setSocketBufferBytes(socketBufferBytes);
+        gateway.resume();
+        exchange.runForMs(1);
+        member.sendOrder();
+        exchange.runForMs(1);
+        gateway.setIterationListener(() -> gateway.chargeCpuTime(MILLISECONDS.toNanos(1)));
+        primary.resume();
+
+        Answer answer = member.takeAnswers().stream()
+                .max(Comparator.comparingLong(Answer::orderId))
+                .orElseThrow();
+        assertThat(answer.sequencingDelayNs()).isBetween(MILLISECONDS.toNanos(10), MILLISECONDS.toNanos(25));
+        assertThat(answer.type()).as("the answer to the last order").isEqualTo(ReportType.BUSY);
     }
 
     private SimulatedLink getMemberLink() {

@@ -63,7 +63,7 @@ public final class BacklogMonitor {
      */
     public boolean poll() {
         long runningNs = loop.getRunningClock().getNowNs();
-        heldNs += isHolding ? runningNs - pollNs : 0;
+        long elapsedHoldNs = isHolding ? runningNs - pollNs : 0;
         pollNs = runningNs;
         long appliedPosition = replica.getLeadingAppliedPosition();
         matcherQueue.update(replica.getSavedPosition(), appliedPosition, runningNs);
@@ -82,6 +82,11 @@ public final class BacklogMonitor {
         }
         isOverdue = unmatchedEntries.getQueueDelayNs(runningNs) > limits.getMaxDelayNs();
         isHolding = (unsavedEntries.isOverdue(runningNs) || matcherQueue.isPaused()) && !isOverdue && hasBackup();
+        if (!isHolding && elapsedHoldNs > 0) {
+            // The hold's cause had ended by this iteration's poll, so the work since then was a queue.
+            elapsedHoldNs -= Math.min(elapsedHoldNs, loop.getRunningClock().measureSinceNs(loop.getWorkStartNs()));
+        }
+        heldNs += elapsedHoldNs;
         return isOverdue || !hasBackup() || getMatcherDelayNs() > OrderLimits.MAX_BACKLOG_NS;
     }
 
