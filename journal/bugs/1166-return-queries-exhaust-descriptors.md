@@ -13,4 +13,4 @@ The session repeats the request at each login, so a rolling restart loses nothin
 
 **Test.** `GatewayQueryTest.shouldOpenNoSocketPerSessionWhileItsFirstGatewayLacksAPartition`.
 
-**Cost.** A new message of version 5. A session returns only if it lists the gateway by the address in the cluster file.
+**Cost.** A new message of version 5. A session returns only if it lists the gateway by the address in the cluster file, and the two gateways reach each other.

@@ -1,6 +1,5 @@
 package com.wakefield.wex.partition;
 
-import com.wakefield.wex.protocol.codec.MarkInputDecoder;
 import static java.util.Objects.requireNonNull;
 
 import com.wakefield.wex.matching.MatchingEngine;
@@ -23,6 +22,7 @@ import com.wakefield.wex.protocol.codec.AuditInputDecoder;
 import com.wakefield.wex.protocol.codec.LinkProgressInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginInputDecoder;
 import com.wakefield.wex.protocol.codec.LoginRenewalInputDecoder;
+import com.wakefield.wex.protocol.codec.MarkInputDecoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.history.StreamHistory;
 import com.wakefield.wex.replication.StateMachine;

@@ -1,6 +1,5 @@
 package com.wakefield.wex.client.failover;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.wakefield.wex.protocol.codec.DisconnectReason;
@@ -8,6 +7,7 @@ import com.wakefield.wex.protocol.codec.ReturnRequestEncoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.Endpoint;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The gateway that a session returns to after a failover: its first one, or the last to which the exchange has sent it.

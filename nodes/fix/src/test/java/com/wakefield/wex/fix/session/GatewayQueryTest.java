@@ -64,6 +64,7 @@ class GatewayQueryTest {
 
     @Test
     void shouldReturnToARestartedGateway() {
+        network.heal();
         NodeConfig gateway = gateways.get(0);
         double loginCount = countLogins(gateway);
         exchange.getProcess(gateway).crash();
@@ -77,18 +78,19 @@ class GatewayQueryTest {
 
     @Test
     void shouldOpenNoSocketPerSessionWhileItsFirstGatewayLacksAPartition() {
+        network.heal();
         NodeConfig gateway = gateways.get(0);
         exchange.getProcess(gateway).crash();
         exchange.runForMs(1_000);
         int socketCount = countSockets();
-        exchange.getConfig()
-                .getReplicas(0)
-                .forEach(replica -> exchange.getSimulation().getNetwork().partition(gateway.host(), replica.host()));
+        exchange.getConfig().getReplicas(0).forEach(replica -> network.partition(gateway.host(), replica.host()));
 
         exchange.startNode(gateway);
         exchange.runForMs(25_000);
 
-        assertThat(countSockets()).isEqualTo(socketCount);
+        assertThat(countSockets())
+                .as("with the node's own link to that gateway")
+                .isEqualTo(socketCount + 1);
     }
 
     private double countLogins(NodeConfig gateway) {

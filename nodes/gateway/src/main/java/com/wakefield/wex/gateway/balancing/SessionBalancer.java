@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * Sends the sessions of a slow gateway together to a clearly healthier one, preferably an idle one. The two agree on
  * each transfer, so no coordinator is needed: the receiver checks its own current health and load, and then takes no
  * other sessions until these have arrived. A receiver that had sessions of its own gives these back once their gateway
- * has recovered, or as soon as a surge finds two gateways' sessions on one. So does one whose sessions have come by a failover. A saturated gateway gives a part of its
- * sessions, for good, to the one with the least load.
+ * has recovered, or as soon as a surge finds two gateways' sessions on one. So does one whose sessions have come by a
+ * failover. A saturated gateway gives a part of its sessions, for good, to the one with the least load.
  */
 public final class SessionBalancer {
     private static final Move RECOVERY = new Move(Move.Reason.RETURN, "that gateway has recovered");

@@ -44,7 +44,8 @@ final class HeldRefusals {
         }
         int offset = slots.addSlot();
         slots.getBuffer().putLong(offset, deadlineNs);
-        slots.getBuffer().putBytes(offset + FRAME_OFFSET, refusal.getBuffer(), refusal.getOffset(), refusal.getLength());
+        slots.getBuffer()
+                .putBytes(offset + FRAME_OFFSET, refusal.getBuffer(), refusal.getOffset(), refusal.getLength());
         highestOrderId = Math.max(highestOrderId, refusal.decode(decoder).orderId());
     }
 

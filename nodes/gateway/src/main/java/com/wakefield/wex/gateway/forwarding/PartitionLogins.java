@@ -1,21 +1,22 @@
 package com.wakefield.wex.gateway.forwarding;
 
-import com.wakefield.wex.protocol.codec.LoginInputEncoder;
-import com.wakefield.wex.protocol.codec.LoginInputDecoder;
-import com.wakefield.wex.protocol.LoginFlags;
-import com.wakefield.wex.protocol.Frame;
-import com.wakefield.wex.transport.Timer;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.wakefield.wex.gateway.routing.PrimaryLocator;
 import com.wakefield.wex.gateway.routing.ReplicaLink;
 import com.wakefield.wex.protocol.Booleans;
+import com.wakefield.wex.protocol.Frame;
+import com.wakefield.wex.protocol.LoginFlags;
+import com.wakefield.wex.protocol.codec.LoginInputDecoder;
+import com.wakefield.wex.protocol.codec.LoginInputEncoder;
 import com.wakefield.wex.protocol.codec.LoginPresenceEncoder;
 import com.wakefield.wex.protocol.codec.SessionInUseDecoder;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Timer;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 

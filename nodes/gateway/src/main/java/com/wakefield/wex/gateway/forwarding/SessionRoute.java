@@ -1,6 +1,5 @@
 package com.wakefield.wex.gateway.forwarding;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.wakefield.wex.gateway.forwarding.PendingInputQueue.InputConsumer;
@@ -24,6 +23,7 @@ import com.wakefield.wex.transport.timing.OrderLimits;
 import com.wakefield.wex.transport.timing.RefusalCause;
 import java.util.function.Predicate;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The path of one login's inputs to one partition. Nothing is forwarded until the partition has confirmed the login and

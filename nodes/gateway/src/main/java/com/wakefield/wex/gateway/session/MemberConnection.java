@@ -1,6 +1,5 @@
 package com.wakefield.wex.gateway.session;
 
-import com.wakefield.wex.protocol.codec.ReturnRequestDecoder;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -35,6 +34,7 @@ import com.wakefield.wex.protocol.codec.OpenOrdersQueryDecoder;
 import com.wakefield.wex.protocol.codec.OrderRequestDecoder;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.ResumeStreamDecoder;
+import com.wakefield.wex.protocol.codec.ReturnRequestDecoder;
 import com.wakefield.wex.protocol.codec.SiteTokenDecoder;
 import com.wakefield.wex.protocol.codec.StandbyDecoder;
 import com.wakefield.wex.protocol.codec.StopSendingDecoder;

@@ -1,8 +1,7 @@
 package com.wakefield.wex.gateway.session;
 
-import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
-import java.time.Duration;
 import static com.wakefield.wex.gateway.TestExchange.ACME;
+import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
 import static com.wakefield.wex.protocol.codec.ReportType.BUSY;
 import static com.wakefield.wex.protocol.codec.ReportType.CANCELED;
 import static com.wakefield.wex.protocol.codec.ReportType.UNAVAILABLE;
@@ -12,6 +11,7 @@ import com.wakefield.wex.gateway.PlainMember;
 import com.wakefield.wex.gateway.TestExchange;
 import com.wakefield.wex.gateway.TestMember;
 import com.wakefield.wex.testsupport.ExpectedFailure;
+import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -11,9 +11,8 @@ import java.util.function.Consumer;
 import org.agrona.BitUtil;
 
 /**
- * The orders and marks of one link that wait while the {@link BacklogMonitor} holds orders, and those that
- * arrive behind them. The gateway's window bounds their number. Only the wait outside a hold is added to
- * {@code queuedUs}.
+ * The orders and marks of one link that wait while the {@link BacklogMonitor} holds orders, and those that arrive
+ * behind them. The gateway's window bounds their number. Only the wait outside a hold is added to {@code queuedUs}.
  */
 public final class HeldOrders {
     private static final int FRAME_OFFSET = Long.BYTES;

@@ -1,6 +1,5 @@
 package com.wakefield.wex.simulator.fuzz;
 
-import com.wakefield.wex.protocol.codec.ReturnRequestEncoder;
 import static com.wakefield.wex.simulator.cluster.SimulatedCluster.TRADING_DAY;
 import static com.wakefield.wex.testsupport.Frames.encode;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -53,6 +52,7 @@ import com.wakefield.wex.protocol.codec.ReplicaRole;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.RequestEncoder;
+import com.wakefield.wex.protocol.codec.ReturnRequestEncoder;
 import com.wakefield.wex.protocol.codec.SegmentChunkEncoder;
 import com.wakefield.wex.protocol.codec.SegmentRequestEncoder;
 import com.wakefield.wex.protocol.codec.Side;
