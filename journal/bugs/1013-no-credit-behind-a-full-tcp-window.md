@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The gateway refused orders faster than TCP delivered them. So the backlog was at the member, and each order arrived past its deadline at an empty socket. `SessionCredit` saw only the wait in the socket, and never limited the session.
 
-**Fix.** The credit follows the same figure as `queuedUs`: that wait, or the delay beyond the transit allowance if it is longer.
+**Fix.** The credit follows the same figure as `queuedUs`: that wait, or the delay beyond the transit allowance if it is longer. Since [bug 1170](1170-short-deadlines-throttle-a-session.md), that delay counts only once the deadline is missed.
 
 **Test.** `SaturatedGatewayTest.shouldAcceptAsManyOrdersOfAnOverloadThatExceedsTheTcpWindow`.
 

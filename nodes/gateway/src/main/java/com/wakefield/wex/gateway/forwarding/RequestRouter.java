@@ -77,8 +77,11 @@ public final class RequestRouter {
         long arrivalNs = Math.max(queueStartNs, startInput(message.queuedUs(), message.deadlineNs(), socketArrivalNs));
         if (!isFix && message.deadlineNs() != OrderLimits.NO_DEADLINE) {
             long waitNs = loop.getRunningClock().measureSinceNs(arrivalNs);
+            // A deadline that is near but met may just be a short one.
             credit.onRequest(
-                    directory.getOrderLimits().computeQueuedNs(waitNs, input.deadlineNs()),
+                    loop.getNowNs() > input.deadlineNs()
+                            ? directory.getOrderLimits().computeQueuedNs(waitNs, input.deadlineNs())
+                            : waitNs,
                     loop.getRunningClock().getNowNs());
         }
         RequestDecoder request = message.request();

@@ -57,8 +57,8 @@ public final class SessionCredit {
     }
 
     /**
-     * A request has waited {@code waitNs} in the socket, or is that far beyond its transit allowance, as behind a full
-     * TCP window. {@code nowNs} is on the running clock.
+     * A request has waited {@code waitNs} in the socket, or has missed its deadline with that {@code queuedUs}, as
+     * behind a full TCP window. {@code nowNs} is on the running clock.
      */
     public void onRequest(long waitNs, long nowNs) {
         // The request that ends an interval counts in it too, since it shows whether the queue has drained meanwhile.

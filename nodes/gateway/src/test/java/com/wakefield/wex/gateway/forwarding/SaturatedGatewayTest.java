@@ -1,5 +1,8 @@
 package com.wakefield.wex.gateway.forwarding;
 
+import com.wakefield.wex.protocol.codec.OrderRequestEncoder;
+import com.wakefield.wex.protocol.codec.OrderCreditDecoder;
+import java.time.Duration;
 import static com.wakefield.wex.gateway.TestExchange.ACME;
 import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -101,6 +104,32 @@ class SaturatedGatewayTest {
         exchange.waitForAnswers(member);
 
         assertThat(member.getReportTypes()).hasSize(100 * 100).containsOnly(ACCEPTED);
+    }
+
+    @Test
+    void shouldNotThrottleASessionThatMeetsItsShortDeadlines() {
+        PlainMember member = new PlainMember(exchange, 1);
+
+        for (int orderId = 1; orderId <= 1_000; orderId++) {
+            long id = orderId;
+            long deadlineNs = gateway.getLoop().getClock().getMonotonicNs() + 900_000;
+            member.getConnection()
+                    .send(Frames.encode(
+                            new OrderRequestEncoder(),
+                            message -> message.deadlineNs(deadlineNs)
+                                    .request()
+                                    .requestId(id)
+                                    .action(Action.ENTER)
+                                    .orderId(id)
+                                    .symbol(ACME)
+                                    .side(Side.BUY)
+                                    .quantity(1)
+                                    .price(TestExchange.TEN_DOLLARS)));
+            exchange.getSimulation().runFor(Duration.ofNanos(100_000));
+        }
+
+        assertThat(member.getReports()).hasSizeGreaterThan(900).allMatch(answer -> answer.reportType() == ACCEPTED);
+        assertThat(member.getConnection().getMessages(OrderCreditDecoder::new)).isEmpty();
     }
 
     @Test
