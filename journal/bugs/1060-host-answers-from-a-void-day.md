@@ -11,7 +11,7 @@ Status: fixed.
 **Fix.** `lost-history.csv` keeps a row for each restore and each promotion with a loss, with the day that it continued. A copy of that day or a later one with a lower number is void.
 Inquiries and `wex order reports` then fail and say so, and no node serves it as an ended ITCH session or its journal.
 
-**Limit.** A void date that was over ten days ahead of the clock, as in a rehearsal, is not recognized. `wex check` and `wex journal` read what they are given.
+**Limit.** A void date that was over ten days ahead of the clock, as in a rehearsal, was [not recognized](1171-void-rehearsal-day-is-read.md). `wex check` and `wex journal` read what they are given.
 
 **Test.** `RestoreIT.shouldReadOnlyTheLatestHistoryOfADayAfterAnOlderAndANewerBackupWereRestored`, `LostHistoryTest`.
 

@@ -98,7 +98,9 @@ public final class PastDayReports {
         int recoveryNumber =
                 disks.stream().mapToInt(DataDirectory::readRecoveryNumber).max().orElse(0);
         LostHistories lostHistories = PastDays.readLostHistories(directory.path());
-        if (!disks.isEmpty() && disks.stream().allMatch(disk -> DataDirectory.isVoid(disk, lostHistories))) {
+        LostHistories knownHistories = LostHistories.read(directory.path().resolve(LostHistories.FILE_NAME));
+        int minRecoveryNumber = lostHistories.findMinRecoveryNumber(directory.readDay(), knownHistories);
+        if (!disks.isEmpty() && recoveryNumber < minRecoveryNumber) {
             throw new IllegalStateException(directory.getDataRoot()
                     + " has only a history of that day which a restore or promotion has made void; if the day has"
                     + " ended again since, run the command on a host that was up then");

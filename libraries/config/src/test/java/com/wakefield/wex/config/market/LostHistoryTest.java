@@ -48,6 +48,18 @@ class LostHistoryTest {
     }
 
     @Test
+    void shouldRequireItsNumberOfALaterDayOfAnyDateThatEndedWithoutIt() {
+        LostHistories known = new LostHistories(List.of(lost));
+        LostHistories none = new LostHistories(List.of());
+        ClusterDay rehearsal = new ClusterDay(1, 6, 2999_01_02);
+
+        assertThat(known.findMinRecoveryNumber(rehearsal, none)).isEqualTo(8_641);
+        assertThat(known.findMinRecoveryNumber(rehearsal, known)).isZero();
+        assertThat(known.findMinRecoveryNumber(new ClusterDay(1, 4, 2027_01_07), none))
+                .isZero();
+    }
+
+    @Test
     void shouldRaiseTheNumberOnlyOfANewerBackupThatLacksIt() {
         LostHistories known = new LostHistories(List.of(lost));
         LostHistories none = new LostHistories(List.of());
