@@ -225,7 +225,6 @@ public final class MemberConnection implements ConnectionHandler {
     }
 
     void trimBuffers() {
-        connection.trimOutputBuffer();
         if (login != null) {
             login.trimBuffers();
         }

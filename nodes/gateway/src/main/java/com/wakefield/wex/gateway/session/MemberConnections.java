@@ -182,7 +182,10 @@ public final class MemberConnections {
 
     private void continueMemoryCheck() {
         for (int count = 0; count < CONNECTIONS_PER_CHECK_STEP && uncheckedConnections.hasNext(); count++) {
-            checkedBytes += uncheckedConnections.next().getBufferedBytes();
+            MemberConnection connection = uncheckedConnections.next();
+            checkedBytes += connection.getBufferedBytes();
+            // The limit counts only contents, so a buffer must not outlast them for long.
+            connection.getConnection().trimOutputBuffer();
         }
         if (uncheckedConnections.hasNext()) {
             checkStepTimer.schedule(1);

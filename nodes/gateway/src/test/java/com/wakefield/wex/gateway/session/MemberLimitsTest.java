@@ -17,6 +17,8 @@ import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.testsupport.Frames;
 import com.wakefield.wex.testsupport.RawConnection;
+import java.lang.management.BufferPoolMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -130,6 +132,23 @@ class MemberLimitsTest {
         smaller.setReadEnabled(true);
         exchange.runForMs(1_000);
         assertThat(smaller.isOpen()).isTrue();
+    }
+
+    @Test
+    void shouldFreeTheBufferOfABacklogWithinASecondOfItsEnd() {
+        BufferPoolMXBean directPool = ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
+                .filter(pool -> pool.getName().equals("direct"))
+                .findAny()
+                .orElseThrow();
+        RawConnection member = sendWithoutReading(1, 60_000);
+        exchange.runForMs(1_000);
+        long usedBytes = directPool.getMemoryUsed();
+
+        member.setReadEnabled(true);
+        exchange.runForMs(1_000);
+
+        assertThat(member.getMessages(ReportDecoder::new)).hasSize(60_000);
+        assertThat(usedBytes - directPool.getMemoryUsed()).isGreaterThan(4 << 20);
     }
 
     private RawConnection sendWithoutReading(int session, int requestCount) {
