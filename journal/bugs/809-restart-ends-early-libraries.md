@@ -11,7 +11,7 @@ Status: fixed.
 **Fix.** A login of version 1 or 2 continues the previous one if that had no client ID either, and its own number is higher. A new run starts with a stale number,
 so the gateway checks its positions before it reveals the current one.
 
-**Limit.** If two such programs share a session across a restore of copied files, one that still runs with a higher number passes for the other.
+**Limit.** If two such programs share a session across a restore of copied files, one that still runs with a higher number passes for the other. That is [bug 1173](1173-version-2-program-resumes-from-a-lost-report.md).
 
 **Test.** `ResumeAfterRestoreTest.shouldLetOnlyTheSameRunOfAVersion2ClientResumeAfterItSkippedReports`.
 

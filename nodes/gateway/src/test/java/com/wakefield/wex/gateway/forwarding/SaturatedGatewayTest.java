@@ -1,8 +1,5 @@
 package com.wakefield.wex.gateway.forwarding;
 
-import com.wakefield.wex.protocol.codec.OrderRequestEncoder;
-import com.wakefield.wex.protocol.codec.OrderCreditDecoder;
-import java.time.Duration;
 import static com.wakefield.wex.gateway.TestExchange.ACME;
 import static com.wakefield.wex.protocol.codec.ReportType.ACCEPTED;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -15,12 +12,15 @@ import com.wakefield.wex.gateway.PlainMember;
 import com.wakefield.wex.gateway.TestExchange;
 import com.wakefield.wex.gateway.TestMember;
 import com.wakefield.wex.protocol.codec.Action;
+import com.wakefield.wex.protocol.codec.OrderCreditDecoder;
+import com.wakefield.wex.protocol.codec.OrderRequestEncoder;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.replication.segment.LogSizes;
 import com.wakefield.wex.testsupport.Frames;
 import com.wakefield.wex.testsupport.SimulatedProcess;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;

@@ -26,6 +26,7 @@ import com.wakefield.wex.protocol.codec.LoginRejectedDecoder;
 import com.wakefield.wex.protocol.codec.ReplayStart;
 import com.wakefield.wex.protocol.codec.ResumeStreamEncoder;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.RawConnection;
 import com.wakefield.wex.testsupport.SimulatedDisk;
 import java.util.ArrayList;
@@ -164,6 +165,30 @@ class ResumeAfterRestoreTest {
         exchange.runForMs(100);
         program.getConnection().close();
 
+        RawConnection connection = resumeWithVersion2(nextLoginNumber);
+
+        assertThat(connection.getMessages(LoginAcceptedDecoder::new)).hasSize(isAccepted ? 1 : 0);
+        assertThat(connection.getMessages(LoginRejectedDecoder::new))
+                .extracting(LoginRejectedDecoder::reason)
+                .isEqualTo(isAccepted ? List.of() : List.of(LoginRejectReason.INVALID_RESUME_POSITION));
+    }
+
+    /** The position is from before the restore, but the bytes are those of a login that the previous test accepts. */
+    @Test
+    @ExpectedFailure(bug = 1173, message = "the login of the other program")
+    void shouldNotLetAnotherRunningVersion2ClientResumeFromALostReport() {
+        reuseReportNumbers(List.of(buyer), 1);
+        buyer.getProcess().crash();
+        new PlainMember(exchange, 1, 0, 2, login -> login.loginNumber(9).replayStart(ReplayStart.LOGIN));
+
+        RawConnection otherProgram = resumeWithVersion2(20);
+
+        assertThat(otherProgram.getMessages(LoginAcceptedDecoder::new))
+                .as("the login of the other program")
+                .isEmpty();
+    }
+
+    private RawConnection resumeWithVersion2(int loginNumber) {
         RawConnection connection = exchange.authenticate(1, 1);
         connection.send(Frame.encodeForVersion(
                         new ResumeStreamEncoder(),
@@ -174,15 +199,11 @@ class ResumeAfterRestoreTest {
                         new LoginEncoder(),
                         2,
                         login -> login.tradingDay(TestExchange.TRADING_DAY)
-                                .loginNumber(nextLoginNumber)
+                                .loginNumber(loginNumber)
                                 .replayStart(ReplayStart.LOGIN))
                 .byteArray());
         exchange.runForMs(3_000);
-
-        assertThat(connection.getMessages(LoginAcceptedDecoder::new)).hasSize(isAccepted ? 1 : 0);
-        assertThat(connection.getMessages(LoginRejectedDecoder::new))
-                .extracting(LoginRejectedDecoder::reason)
-                .isEqualTo(isAccepted ? List.of() : List.of(LoginRejectReason.INVALID_RESUME_POSITION));
+        return connection;
     }
 
     @Test
