@@ -163,7 +163,7 @@ test=gateway.forwarding.SaturatedGatewayTest#shouldThrottleNoCancelAndNoOrderAft
   '!isCancel &&' ''
 test=gateway.forwarding.SessionCreditTest#shouldKeepTheLimitWhenFewRequestsAreReadBecauseAQueueHasFormed \
   define_mutation end-the-credit-in-a-queue SessionCredit \
-  'lastWaitNs <= TARGET_WAIT_NS' 'true'
+  'lastDelayNs <= TARGET_WAIT_NS' 'true'
 test=gateway.routing.SlowMachineTest#shouldNotShareAGatewayForASmallGain \
   define_mutation share-a-gateway-for-a-small-gain SessionBalancer \
   'healthMeter.getLargeGainThresholdNs()' 'healthMeter.getMoveThresholdNs()'

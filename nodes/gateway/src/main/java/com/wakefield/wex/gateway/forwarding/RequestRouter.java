@@ -76,12 +76,9 @@ public final class RequestRouter {
     public void route(OrderRequestDecoder message, long socketArrivalNs, long queueStartNs) {
         long arrivalNs = Math.max(queueStartNs, startInput(message.queuedUs(), message.deadlineNs(), socketArrivalNs));
         if (!isFix && message.deadlineNs() != OrderLimits.NO_DEADLINE) {
-            long waitNs = loop.getRunningClock().measureSinceNs(arrivalNs);
-            // A deadline that is near but met may just be a short one.
             credit.onRequest(
-                    loop.getNowNs() > input.deadlineNs()
-                            ? directory.getOrderLimits().computeQueuedNs(waitNs, input.deadlineNs())
-                            : waitNs,
+                    loop.getRunningClock().measureSinceNs(arrivalNs),
+                    loop.getNowNs() - input.deadlineNs(),
                     loop.getRunningClock().getNowNs());
         }
         RequestDecoder request = message.request();

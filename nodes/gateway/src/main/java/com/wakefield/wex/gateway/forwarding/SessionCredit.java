@@ -45,7 +45,15 @@ public final class SessionCredit {
     private final IntConsumer announcer;
     private long intervalStartNs;
     private long minWaitNs;
-    private long previousMinWaitNs;
+
+    /** Like {@link #minWaitNs}, but a missed deadline counts as a long wait. One that is met may just be short. */
+    private long minDelayNs;
+
+    private long previousMinDelayNs;
+
+    /** The least {@link #minDelayNs} of the current run of late intervals. */
+    private long baseDelayNs;
+
     private int lateIntervalCount;
     private int requestCount;
     private double rate = UNLIMITED;
@@ -57,40 +65,51 @@ public final class SessionCredit {
     }
 
     /**
-     * A request has waited {@code waitNs} in the socket, or has missed its deadline with that {@code queuedUs}, as
-     * behind a full TCP window. {@code nowNs} is on the running clock.
+     * A request has waited {@code waitNs} in the socket, and is {@code latenessNs} past its deadline if that is
+     * positive. {@code nowNs} is on the running clock.
      */
-    public void onRequest(long waitNs, long nowNs) {
+    public void onRequest(long waitNs, long latenessNs, long nowNs) {
+        long delayNs = Math.max(waitNs, latenessNs > 0 ? START_WAIT_NS + latenessNs : 0);
         // The request that ends an interval counts in it too, since it shows whether the queue has drained meanwhile.
         minWaitNs = Math.min(minWaitNs, waitNs);
+        minDelayNs = Math.min(minDelayNs, delayNs);
         if (nowNs - intervalStartNs >= INTERVAL_NS) {
-            lateIntervalCount = minWaitNs > START_WAIT_NS ? lateIntervalCount + 1 : 0;
-            if (rate != UNLIMITED || (lateIntervalCount >= START_INTERVAL_COUNT && minWaitNs >= previousMinWaitNs)) {
-                updateRate((double) requestCount * SECONDS.toNanos(1) / (nowNs - intervalStartNs), waitNs);
+            lateIntervalCount = minDelayNs > START_WAIT_NS ? lateIntervalCount + 1 : 0;
+            baseDelayNs = lateIntervalCount <= 1 ? minDelayNs : Math.min(baseDelayNs, minDelayNs);
+            if (rate != UNLIMITED || hasStandingQueue()) {
+                updateRate((double) requestCount * SECONDS.toNanos(1) / (nowNs - intervalStartNs), delayNs);
             }
             intervalStartNs = nowNs;
-            previousMinWaitNs = minWaitNs;
+            previousMinDelayNs = minDelayNs;
             minWaitNs = waitNs;
+            minDelayNs = delayNs;
             requestCount = 0;
         }
         requestCount++;
     }
 
-    private void updateRate(double readRate, long lastWaitNs) {
+    /** Late requests at an empty socket have queued behind a full TCP window only if their delay grows. */
+    private boolean hasStandingQueue() {
+        return lateIntervalCount >= START_INTERVAL_COUNT
+                && minDelayNs >= previousMinDelayNs
+                && (minWaitNs > START_WAIT_NS || minDelayNs - baseDelayNs > START_WAIT_NS);
+    }
+
+    private void updateRate(double readRate, long lastDelayNs) {
         if (rate == UNLIMITED) {
             if (readRate < START_DIVISOR * MIN_RATE) {
                 return;
             }
             rate = readRate / START_DIVISOR;
             hasDecreased = false;
-        } else if (minWaitNs <= TARGET_WAIT_NS) {
+        } else if (minDelayNs <= TARGET_WAIT_NS) {
             if (readRate >= rate / 2) {
                 rate = Math.min(MAX_RATE, rate * (hasDecreased ? INCREASE_FACTOR : START_INCREASE_FACTOR) + INCREASE);
-            } else if (lastWaitNs <= TARGET_WAIT_NS) {
+            } else if (lastDelayNs <= TARGET_WAIT_NS) {
                 // With a queue, it would be the gateway that is slow, and not the sender.
                 rate = UNLIMITED;
             }
-        } else if (readRate < rate * MAX_COMPLIANT_FACTOR && minWaitNs >= previousMinWaitNs) {
+        } else if (readRate < rate * MAX_COMPLIANT_FACTOR && minDelayNs >= previousMinDelayNs) {
             rate = Math.max(MIN_RATE, Math.min(rate, readRate) * DECREASE_FACTOR);
             hasDecreased = true;
         }

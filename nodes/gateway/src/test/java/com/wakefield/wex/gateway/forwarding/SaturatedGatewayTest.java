@@ -19,6 +19,7 @@ import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.replication.segment.LogSizes;
 import com.wakefield.wex.testsupport.Frames;
+import com.wakefield.wex.testsupport.SimulatedLink;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
@@ -130,6 +131,23 @@ class SaturatedGatewayTest {
 
         assertThat(member.getReports()).hasSizeGreaterThan(900).allMatch(answer -> answer.reportType() == ACCEPTED);
         assertThat(member.getConnection().getMessages(OrderCreditDecoder::new)).isEmpty();
+    }
+
+    @Test
+    void shouldNotThrottleASessionWhoseNetworkIsSlowForAWhile() {
+        TestMember member = exchange.logIn(1);
+        SimulatedLink uplink = exchange.getSimulation()
+                .getNetwork()
+                .getLink("member", exchange.getGateway(0).host());
+
+        for (int orderId = 1; orderId <= 4_000; orderId++) {
+            uplink.setFixedDelayNs(orderId > 500 && orderId <= 3_000 ? MILLISECONDS.toNanos(40) : 0);
+            member.enter(orderId, ACME, Side.BUY, 1);
+            exchange.getSimulation().runFor(Duration.ofNanos(200_000));
+        }
+        exchange.waitForAnswers(member);
+
+        assertThat(member.getReportTypes()).containsOnly(ACCEPTED, ReportType.BUSY);
     }
 
     @Test

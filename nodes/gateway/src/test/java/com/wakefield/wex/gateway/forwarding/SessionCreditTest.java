@@ -17,12 +17,12 @@ class SessionCreditTest {
         SessionCredit credit = new SessionCredit(rates::add);
         long nowNs = 0;
         for (; nowNs < MILLISECONDS.toNanos(50); nowNs += 5_000) {
-            credit.onRequest(nowNs, nowNs);
+            credit.onRequest(nowNs, 0, nowNs);
         }
         assertThat(rates).last().isNotEqualTo(SessionCredit.UNLIMITED);
         rates.clear();
 
-        credit.onRequest(0, nowNs + MILLISECONDS.toNanos(idleMs));
+        credit.onRequest(0, 0, nowNs + MILLISECONDS.toNanos(idleMs));
 
         assertThat(rates).containsExactly(SessionCredit.UNLIMITED);
     }
@@ -33,11 +33,11 @@ class SessionCreditTest {
         SessionCredit credit = new SessionCredit(rates::add);
         long nowNs = 0;
         for (; rates.isEmpty(); nowNs += 5_000) {
-            credit.onRequest(nowNs, nowNs);
+            credit.onRequest(nowNs, 0, nowNs);
         }
 
-        credit.onRequest(0, nowNs);
-        credit.onRequest(MILLISECONDS.toNanos(3), nowNs + MILLISECONDS.toNanos(4));
+        credit.onRequest(0, 0, nowNs);
+        credit.onRequest(MILLISECONDS.toNanos(3), 0, nowNs + MILLISECONDS.toNanos(4));
 
         assertThat(rates).hasSize(2).doesNotContain(SessionCredit.UNLIMITED);
     }
