@@ -6,7 +6,7 @@ define_mutation journal-resent-inputs-again Sequencer \
   'linkSequence != link.linkSequence + 1' 'false'
 test=gateway.session.SessionInUseTest#shouldRejectTheLoginWhileAnotherClientIsConnected \
   define_mutation displace-a-connected-client LoginFilter \
-  '!disconnectMonitor.hasOtherClient(login) && ' ''
+  '!LoginFlags.rejectsIfInUse(login.loginFlags())' 'true'
 test=gateway.session.TakeoverTest#shouldRejectASupersededHostWhileItsStandbysLoginIsNotYetApplied \
   define_mutation ignore-an-unapplied-takeover LoginFilter \
   'sequenced != null && sequenced.number() > appliedNumber' 'false'

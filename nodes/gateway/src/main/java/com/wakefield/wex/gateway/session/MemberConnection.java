@@ -313,7 +313,7 @@ public final class MemberConnection implements ConnectionHandler {
             connection.setHeartbeatIntervalNs(Timeouts.DEFAULTS.standbyIntervalNs());
         } else if (login == null && frame.getType() == GatewayFailureDecoder.TEMPLATE_ID) {
             connections.onGatewayFailure(account.session(), frame.getPayloadText(new GatewayFailureDecoder()));
-        } else if (login != null && frame.getType() == ReturnRequestDecoder.TEMPLATE_ID) {
+        } else if (frame.getType() == ReturnRequestDecoder.TEMPLATE_ID) {
             connections.onReturnRequest(account.session(), frame.getPayloadText(new ReturnRequestDecoder()));
         } else if (login == null && frame.getType() == SiteTokenDecoder.TEMPLATE_ID) {
             onSiteToken(frame);

@@ -128,6 +128,10 @@ final class SampleMessages {
         return service == Service.ORDER
                 ? List.of(
                         encode(new StandbyEncoder(), standby -> {}),
+                        encode(
+                                new ReturnRequestEncoder(),
+                                request -> {},
+                                "gateway:7000".getBytes(StandardCharsets.UTF_8)),
                         encode(new SiteTokenEncoder(), token -> {}, new byte[40]),
                         encode(
                                 new GatewayFailureEncoder(),
@@ -236,7 +240,6 @@ final class SampleMessages {
         return List.of(
                 Frames.encodeLogin(TRADING_DAY, 1),
                 encode(new OpenOrdersQueryEncoder(), query -> query.queryId(1)),
-                encode(new ReturnRequestEncoder(), request -> {}, "gateway:7000".getBytes(StandardCharsets.UTF_8)),
                 Frames.encodeRequest(Action.ENTER, 1, 0, SYMBOL),
                 Frames.encodeRequest(Action.REPLACE, 2, 1, SYMBOL),
                 Frames.encodeRequest(Action.CANCEL, 3, 1, SYMBOL),
