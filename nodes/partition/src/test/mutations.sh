@@ -74,13 +74,13 @@ test=partition.OutputFormatTest \
 # Late syncs
 test=gateway.forwarding.OverloadDelayTest#shouldRefuseNothingAfterPausesAtAQuarterOfTheCapacity \
   define_mutation count-a-hold-as-a-queue BacklogMonitor \
-  'heldNs += isHolding ? runningNs - pollNs : 0;' ''
+  'heldNs += elapsedHoldNs;' ''
 test=gateway.forwarding.OverloadDelayTest#shouldReleaseHeldOrdersFasterThanNewOnesArrive \
   define_mutation release-only-a-batch-per-iteration HeldOrders \
   'release(1);' ''
 
 # Queues that a replica states
-test=gateway.forwarding.OverloadDelayTest#shouldOpenTheWindowAfterAnOverloadThatFollowsTheReturnOfAFrozenPrimary \
+test=gateway.forwarding.OverloadDelayTest#shouldAcceptTheNormalLoadAfterThePrimaryChangesInAnOverload \
   define_mutation state-a-former-primarys-socket-wait InputReceiver \
   'replica.canAppend(epoch) ? BacklogMonitor' 'true ? BacklogMonitor'
 
