@@ -89,9 +89,9 @@ final class EditableFiles {
                 .map(ordinal -> ConfigFiles.read(copies.getPath(ordinal)))
                 .toList();
         ConfigFiles newest = versions.get(versions.size() - 1);
-        // Copying a restored directory over this one leaves the files that only the lost cluster had.
-        boolean followsRestore =
-                versions.get(0).toOrdinal().restoreTimeMs() < newest.toOrdinal().restoreTimeMs();
+        // A directory that is copied over a lost cluster's or a rehearsal's keeps the files that only that one had.
+        boolean followsRestore = versions.get(0).toOrdinal().restoreTimeMs()
+                != newest.toOrdinal().restoreTimeMs();
         if (followsRestore || isOlderThan(newest.toOrdinal())) {
             List<String> editedNames = new ArrayList<>(ConfigFiles.NAMES);
             versions.forEach(version -> editedNames.retainAll(version.listEditedNames(path)));

@@ -143,6 +143,19 @@ class ConfigStoreTest {
     }
 
     @Test
+    void shouldPreferTheOriginalsLaterChangeToARehearsalOfALaterDay() {
+        ClusterFile file = original.directory().clusterFile();
+        ConfigFiles rehearsalFiles = addMemberRow(1, "member-1")
+                .withClusterFile(file.withRestoreTimeMs(1).withDay(file.day().createNextDay(DAY + 1)));
+        store.installFiles(rehearsalFiles);
+        ConfigFiles laterFiles = new ConfigFiles(2, original.files().textsByName());
+
+        assertThat(store.installFiles(laterFiles).files()).isEqualTo(laterFiles);
+        assertThat(store.installFiles(rehearsalFiles).files()).isEqualTo(laterFiles);
+        assertThat(store.loadVersion().files()).isEqualTo(laterFiles);
+    }
+
+    @Test
     void shouldNotLetTheNodesOfTwoBeginningsOfOneDayConnect() {
         StartOfDayFile.write(
                 path.resolve(StartOfDayFile.NAME), List.of(new MarketCommand(MarketCommand.Action.RENUMBER, "7")));

@@ -131,7 +131,17 @@ final class ReportProcessor {
         switch (report.reportType()) {
             case ACCEPTED, REPLACED, CANCELED, FILLED ->
                 outbox.sendCopy(dropCopy, report, source.events.findFirstIndex(report.partition(), sequence), sequence);
-            case NOTICE, BROKEN -> copyNotice(source.events, dropCopy, report, previousSequence);
+            case NOTICE, BROKEN -> {
+                if (report.reportType() == ReportType.NOTICE
+                        && !state.getFormat().isBefore(FixFormat.V6)) {
+                    // The stream lacks the notices that this one voids, but their corrections of fills remain.
+                    source.events
+                            .listCorrectingNotices(report.partition(), previousSequence, sequence)
+                            .forEach(index -> copyNotice(source.events, dropCopy, report, index, previousSequence));
+                }
+                long newsIndex = source.events.findFirstIndex(report.partition(), sequence);
+                copyNotice(source.events, dropCopy, report, newsIndex, previousSequence);
+            }
             default -> {}
         }
     }
@@ -140,8 +150,8 @@ final class ReportProcessor {
      * Omits the messages about fills after {@code previousSequence}, which the drop copy lacks. A later break refers to
      * a reinstated fill's new ExecID, so a drop copy that has the fill first gets the void break too.
      */
-    private void copyNotice(EventIndex events, SessionState dropCopy, ReportDecoder report, long previousSequence) {
-        long newsIndex = events.findFirstIndex(report.partition(), report.reportSequence());
+    private void copyNotice(
+            EventIndex events, SessionState dropCopy, ReportDecoder report, long newsIndex, long previousSequence) {
         long[] indexes = LongStream.rangeClosed(newsIndex, events.getLastIndexOfNotice(newsIndex))
                 .filter(index -> events.findCanceledSequence(index) <= previousSequence)
                 .toArray();

@@ -6,6 +6,7 @@ import com.wakefield.wex.fix.memory.PagedLongArray;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.stream.LongStream;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -76,6 +77,20 @@ public final class EventIndex {
     /** Returns the index of a notice's News, or the index from which to search its block for an event. */
     public long findFirstIndex(int partition, long reportSequence) {
         PagedLongArray entries = getEntries(partition);
+        return entries.get(findEntryNumber(entries, reportSequence) * ENTRY_LENGTH + 1);
+    }
+
+    /** Returns the News indexes of the notices strictly between two sequences that have caused further messages. */
+    public LongStream listCorrectingNotices(int partition, long lowSequence, long highSequence) {
+        PagedLongArray entries = getEntries(partition);
+        long firstNumber = entries.get(0) > lowSequence ? 0 : findEntryNumber(entries, lowSequence) + 1;
+        return LongStream.range(firstNumber, findEntryNumber(entries, highSequence))
+                .map(number -> entries.get(number * ENTRY_LENGTH + 1))
+                .filter(index -> getLastIndexOfNotice(index) > index);
+    }
+
+    /** Returns the last entry at or below {@code reportSequence}, which must exist. */
+    private static long findEntryNumber(PagedLongArray entries, long reportSequence) {
         long low = 0;
         long high = entries.getLength() / ENTRY_LENGTH - 1;
         while (entries.get(high * ENTRY_LENGTH) > reportSequence) {
@@ -86,7 +101,7 @@ public final class EventIndex {
                 low = middle;
             }
         }
-        return entries.get(high * ENTRY_LENGTH + 1);
+        return high;
     }
 
     public long getLastIndexOfNotice(long newsIndex) {

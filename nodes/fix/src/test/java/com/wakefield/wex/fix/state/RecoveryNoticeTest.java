@@ -224,6 +224,23 @@ class RecoveryNoticeTest {
     }
 
     @Test
+    void shouldGiveADropCopyTheReinstatementOfANoticeThatALaterOneVoids() {
+        createSessions();
+        applyReport(TRADER, 1, ReportType.ACCEPTED, 100, 100);
+        applyReport(TRADER, 2, ReportType.FILLED, 100, 0);
+        applyReport(TRADER, 3, ReportType.BROKEN, 100, 0);
+        applyReport(TRADER, 1_003, ReportType.NOTICE, 0, 0);
+        applyReport(DROP_COPY, 1, ReportType.ACCEPTED, 100, 100);
+        applyReport(DROP_COPY, 2, ReportType.FILLED, 100, 0);
+
+        applyReport(DROP_COPY, 2_003, ReportType.NOTICE, 0, 0);
+        applyReport(DROP_COPY, 2_004, ReportType.BROKEN, 100, 0);
+
+        assertThat(listCanceledExecIds(DROP_COPY)).containsExactly("1-0-2", "1-0-2-R1");
+        assertThat(shard.formatMessages(DROP_COPY, 1)).anyMatch(message -> message.contains("\00117=1-0-2-R1\001"));
+    }
+
+    @Test
     void shouldNameTheEndOfTheVoidReportsBecauseARecoveredShardRepeatsTheNews() {
         createSessions();
 
