@@ -162,6 +162,43 @@ class ItchDayTest {
         assertThat(isRebuildRequested).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "true,270111P000,+a restore or promotion has lost",
+        "true,0111ABCDEF,+a restore or promotion has lost",
+        "true,T70111P000,+a restore or promotion has lost",
+        "true,270107P000,+the session is of another day",
+        "true,270111P001,+the session is of another day",
+        "false,270111P000,+the session is of another day"
+    })
+    void shouldCallALaterDayLostOnlyAfterARestore(boolean isRestored, String name, String expectedCause) {
+        startDay(ProtocolVersion.CURRENT, OPEN);
+        appendInputs(isRestored ? ControlInputs.encodeRecovery(1) : CLOSE);
+
+        SoupReader late = new SoupReader(feed, PUBLISHER, Service.ITCH, "Litch-1Password  %s%20d".formatted(name, 2));
+        feed.runFor(500);
+
+        assertThat(late.packets).last().asString().startsWith(expectedCause);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"270106P000,+a restore or promotion has lost", "270104P000,+the session is of another day"})
+    void shouldCallADayLostThatItsHistoryHasSkipped(String name, String expectedCause) {
+        startDay(ProtocolVersion.CURRENT, OPEN);
+        ClusterDay day = feed.cluster.day();
+        ClusterDay previousDay = new ClusterDay(day.clusterId(), day.dayCounter() - 1, 2027_01_05);
+        ((PublisherNode) feed.getNode(PUBLISHER))
+                .serveUnfinishedSession(
+                        UnfinishedSession.find(feed.getDisk("empty"), previousDay, 0)
+                                .orElseThrow(),
+                        () -> {});
+
+        SoupReader late = new SoupReader(feed, PUBLISHER, Service.ITCH, "Litch-1Password  %s%20d".formatted(name, 2));
+        feed.runFor(500);
+
+        assertThat(late.packets).last().asString().startsWith(expectedCause);
+    }
+
     @Test
     void shouldResumeAnEndedSessionByItsEarlierName() {
         startDay(ProtocolVersion.CURRENT, OPEN);

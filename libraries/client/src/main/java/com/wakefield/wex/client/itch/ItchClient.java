@@ -63,7 +63,7 @@ public final class ItchClient implements AutoCloseable {
 
     /** The session that a publisher has named in place of this client's, since the last accepted login. */
     private String replacementSession = "";
-    /** The number of consecutive attempts that have failed with {@link SessionRefusal#OTHER_DAY}. */
+    /** The number of consecutive attempts that have failed for {@link SessionRefusal#namesAnotherDay}. */
     private int otherDayRefusalCount;
 
     /** Present while every answer since {@link #OTHER_DAY_TIMEOUT_NS} before it has been that refusal. */
@@ -71,6 +71,9 @@ public final class ItchClient implements AutoCloseable {
 
     /** The replacement is of an earlier day, which GLIMPSE does not serve, so it is read from sequence 1. */
     private boolean skipsSnapshot;
+
+    /** Whether a publisher has said so since the last accepted login. */
+    private boolean isDayLost;
 
     private boolean hasPartialSnapshot;
 
@@ -170,6 +173,7 @@ public final class ItchClient implements AutoCloseable {
         otherDayDeadlineNs = OptionalLong.empty();
         replacementSession = "";
         skipsSnapshot = false;
+        isDayLost = false;
     }
 
     /** One connection. After it has ended, it ignores what Nassau still has in its buffer. */
@@ -242,23 +246,25 @@ public final class ItchClient implements AutoCloseable {
                 String name = SessionRefusal.REPLACED.parseCurrentSession(cause);
                 replacementSession = name.length() == SESSION_LENGTH ? name : "";
             }
+            isDayLost |= SessionRefusal.LOST_DAY.matches(cause);
             fail(cause);
             long deadlineNs = otherDayDeadlineNs.orElse(clock.nanoTime() + OTHER_DAY_TIMEOUT_NS);
             otherDayDeadlineNs =
-                    SessionRefusal.OTHER_DAY.matches(cause) ? OptionalLong.of(deadlineNs) : OptionalLong.empty();
-            if (isSnapshot && !replacementSession.isEmpty() && SessionRefusal.OTHER_DAY.matches(cause)) {
+                    SessionRefusal.namesAnotherDay(cause) ? OptionalLong.of(deadlineNs) : OptionalLong.empty();
+            if (isSnapshot && !replacementSession.isEmpty() && SessionRefusal.namesAnotherDay(cause)) {
                 skipsSnapshot = true;
                 otherDayRefusalCount = 0;
                 otherDayDeadlineNs = OptionalLong.empty();
             } else if (otherDayRefusalCount >= options.servers().size()
                     || (otherDayDeadlineNs.isPresent() && clock.nanoTime() - deadlineNs >= 0)) {
-                if (!replacementSession.isEmpty()) {
-                    session = replacementSession;
+                String refusedSession = replacementSession.isEmpty() ? session : replacementSession;
+                if (isDayLost || !replacementSession.isEmpty()) {
+                    session = isDayLost ? "" : replacementSession;
                     nextSequence = 1;
                     replacementSession = "";
                     listener.onReset();
                 }
-                throw new IllegalStateException("no publisher continues session " + session + ": " + cause);
+                throw new IllegalStateException("no publisher continues session " + refusedSession + ": " + cause);
             }
         }
 
@@ -313,7 +319,7 @@ public final class ItchClient implements AutoCloseable {
 
         private void recordFailure(String cause) {
             serverIndex++;
-            otherDayRefusalCount = SessionRefusal.OTHER_DAY.matches(cause) ? otherDayRefusalCount + 1 : 0;
+            otherDayRefusalCount = SessionRefusal.namesAnotherDay(cause) ? otherDayRefusalCount + 1 : 0;
             nextAttemptNs =
                     clock.nanoTime() + (++failureCount < options.servers().size() ? 0 : RETRY_DELAY_NS);
             listener.onConnectionError(server, cause);

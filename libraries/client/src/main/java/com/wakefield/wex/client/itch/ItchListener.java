@@ -14,7 +14,8 @@ public interface ItchListener {
 
     /**
      * All messages so far are void, and a snapshot or the first message follows. A snapshot was interrupted, or a
-     * publisher has replaced the session with another of the same day, as after a restore.
+     * publisher has replaced the session with another of the same day, as after a restore. If no publisher serves the
+     * replacement, or the whole day is lost, {@link ItchClient#poll} throws next.
      */
     void onReset();
 

@@ -11,7 +11,9 @@ public enum SessionRefusal {
      */
     REPLACED("the current session is "),
     /** This says nothing about the reader's messages. */
-    OTHER_DAY("the session is of another day or partition, and not stored here; this day's is ");
+    OTHER_DAY("the session is of another day or partition, and not stored here; this day's is "),
+    /** The reader's messages are void, and no session of their day replaces them. */
+    LOST_DAY("a restore or promotion has lost the session's day; this day's is ");
 
     private final String prefix;
 
@@ -25,6 +27,11 @@ public enum SessionRefusal {
 
     public boolean matches(String cause) {
         return cause.startsWith(prefix);
+    }
+
+    /** Returns whether {@code cause} says that the publisher has no session of the requested day. */
+    public static boolean namesAnotherDay(String cause) {
+        return OTHER_DAY.matches(cause) || LOST_DAY.matches(cause);
     }
 
     /** {@code cause} must match. */

@@ -74,6 +74,17 @@ class ItchClientFailoverTest implements ItchListener {
         assertThatIllegalStateException()
                 .isThrownBy(() -> pollUntil(() -> errorCount == 7))
                 .withMessageContaining("no publisher continues session " + SESSION);
+        assertThat(messages).isEmpty();
+    }
+
+    @Test
+    void shouldResetBeforeItFailsForALostDay() throws Exception {
+        sendPackets(acceptLogin(0), "JS", "+" + SessionRefusal.LOST_DAY.formatCause("0107ABCDEF"));
+        sendPackets(acceptLogin(1), "JS", OTHER_DAY);
+
+        assertThatIllegalStateException().isThrownBy(() -> pollUntil(() -> errorCount == 2));
+        assertThat(messages).containsExactly("reset");
+        assertThat(client.getSession()).isEmpty();
     }
 
     @Test
@@ -112,7 +123,7 @@ class ItchClientFailoverTest implements ItchListener {
 
     @Override
     public void onReset() {
-        throw new AssertionError("unexpected reset");
+        messages.add("reset");
     }
 
     @Override

@@ -3,8 +3,10 @@ package com.wakefield.wex.marketdata.itch;
 import static java.util.Objects.requireNonNull;
 
 import com.wakefield.wex.client.itch.SessionRefusal;
+import com.wakefield.wex.config.cluster.ClusterDay;
 import com.wakefield.wex.transport.Worker;
 import com.wakefield.wex.transport.disk.Disk;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -66,6 +68,15 @@ final class EarlierSessions {
                 .or(() -> SessionNames.hasDate(name, currentFormat) ? Optional.empty() : findLastDayOfDate(name))
                 .map(Login::new)
                 .orElse(null);
+    }
+
+    /** Returns the date of the previous trading day, if this publisher has that day or can rebuild it. */
+    Optional<LocalDate> findPreviousDate() {
+        return days.stream()
+                .map(day -> day.format().day())
+                .filter(day -> day.dayCounter() + 1 == currentFormat.day().dayCounter())
+                .findFirst()
+                .map(day -> ClusterDay.parseDate(day.tradingDay()));
     }
 
     private Optional<StoredDay> findLastDayOfDate(String name) {

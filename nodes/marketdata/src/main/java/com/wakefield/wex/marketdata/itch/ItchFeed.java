@@ -1,8 +1,10 @@
 package com.wakefield.wex.marketdata.itch;
 
 import com.wakefield.wex.admin.DeliveryOperations.ItchReaders;
+import com.wakefield.wex.client.itch.SessionRefusal;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.accounts.Account;
+import com.wakefield.wex.config.cluster.ClusterDay;
 import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.matching.MatchingEngine;
@@ -15,6 +17,7 @@ import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.disk.Disk;
 import com.wakefield.wex.transport.node.ClientDrain;
+import java.time.LocalDate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,9 @@ public final class ItchFeed implements AutoCloseable {
     // One account can have 32 and 8.
     private static final int MAX_ITCH_READERS = 40;
     private static final int MAX_GLIMPSE_READERS = 10;
+
+    /** A name can lack the year and the month's first digit, so a more distant date may as well be a past one. */
+    private static final int MAX_LOST_DAY_COUNT = 31;
 
     private final MatchingEngine engine;
     private final Disk disk;
@@ -91,11 +97,11 @@ public final class ItchFeed implements AutoCloseable {
                         format,
                         start.getTradesPosition(),
                         TradeChannel.ignoreBacklog(listener)),
-                format,
                 engine.getBooks(),
                 encoder,
                 session::getName,
-                () -> current);
+                () -> current,
+                this::classifyRefusal);
         earlierSessions = new EarlierSessions(format, log.getReadWorker(), session::getName, trades::getName);
         itchServer.addOtherSession(earlierSessions::findCursorFactory);
         itchServer.addOtherSession(trades::findCursorFactory);
@@ -231,6 +237,23 @@ public final class ItchFeed implements AutoCloseable {
         }
     }
 
+    /**
+     * Returns why a current publisher cannot continue {@code name}. A date that this history has skipped, or has yet to
+     * reach after a recovery, is that of a lost day.
+     */
+    private SessionRefusal classifyRefusal(String name) {
+        if (SessionNames.hasDate(name, format)) {
+            return SessionRefusal.REPLACED;
+        }
+        LocalDate date = ClusterDay.parseDate(format.day().tradingDay());
+        LocalDate start =
+                earlierSessions.findPreviousDate().filter(date::isAfter).orElse(date);
+        LocalDate end = engine.getRecoveryNumber() > 0 && !hasEnded ? date.plusDays(MAX_LOST_DAY_COUNT) : date;
+        return SessionNames.hasDateBetween(name, start, end, format.partition())
+                ? SessionRefusal.LOST_DAY
+                : SessionRefusal.OTHER_DAY;
+    }
+
     private @Nullable PacketCursor tryOpenLog(long requestedSequence) {
         if (!current || requestedSequence > log.getNextSequence()) {
             return null;
@@ -254,7 +277,7 @@ public final class ItchFeed implements AutoCloseable {
                     || name.isEmpty()
                     || name.equals(getName())
                     || sessionNames.canResume(name, requestedSequence);
-            return mayResume ? null : SessionNames.describeRefusal(name, getName(), format);
+            return mayResume ? null : classifyRefusal(name).formatCause(getName());
         }
     }
 

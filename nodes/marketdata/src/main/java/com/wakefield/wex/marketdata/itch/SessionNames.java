@@ -1,6 +1,7 @@
 package com.wakefield.wex.marketdata.itch;
 
-import com.wakefield.wex.client.itch.SessionRefusal;
+import static java.time.format.DateTimeFormatter.BASIC_ISO_DATE;
+
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.HistoryInputDecoder;
@@ -8,9 +9,11 @@ import com.wakefield.wex.protocol.history.History;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.time.LocalDate;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Names a day's SoupBinTCP session after the journal's newest history, since two histories can have different messages
@@ -67,16 +70,21 @@ final class SessionNames {
      * Returns whether {@code name}, of orders or of trades, has the date of {@code format} in either form of a name.
      */
     static boolean hasDate(String name, ItchBlocks format) {
-        String date = formatDate(format.day().tradingDay());
-        boolean hasYear = name.matches(String.format(Locale.ROOT, ".\\d{5}[A-Z]%03d", format.partition()));
+        return hasDate(name, format.day().tradingDay(), format.partition());
+    }
+
+    /** Returns whether {@code name} has a date after {@code start} and before {@code end}. */
+    static boolean hasDateBetween(String name, LocalDate start, LocalDate end, int partition) {
+        return Stream.iterate(start.plusDays(1), date -> date.isBefore(end), date -> date.plusDays(1))
+                .anyMatch(date -> hasDate(name, Integer.parseInt(date.format(BASIC_ISO_DATE)), partition));
+    }
+
+    private static boolean hasDate(String name, int tradingDay, int partition) {
+        String date = formatDate(tradingDay);
+        boolean hasYear = name.matches(String.format(Locale.ROOT, ".\\d{5}[A-Z]%03d", partition));
         String prefix = hasYear ? date : date.substring(2);
         int offset = name.startsWith(TradeChannel.NAME_PREFIX) ? TradeChannel.NAME_PREFIX.length() : 0;
         return name.startsWith(prefix.substring(offset), offset);
-    }
-
-    /** Returns why {@code name} cannot be continued in {@code currentName}, the session of {@code format}. */
-    static String describeRefusal(String name, String currentName, ItchBlocks format) {
-        return (hasDate(name, format) ? SessionRefusal.REPLACED : SessionRefusal.OTHER_DAY).formatCause(currentName);
     }
 
     /**

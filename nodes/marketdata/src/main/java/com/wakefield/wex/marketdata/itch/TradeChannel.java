@@ -1,9 +1,11 @@
 package com.wakefield.wex.marketdata.itch;
 
+import com.wakefield.wex.client.itch.SessionRefusal;
 import com.wakefield.wex.matching.OrderBook;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,23 +20,23 @@ final class TradeChannel implements AutoCloseable {
     static final String NAME_PREFIX = "T";
 
     private final ItchLog log;
-    private final ItchBlocks format;
     private final ItchEncoder encoder;
     private final ItchEncoder orderEncoder;
     private final Supplier<String> orderSessionName;
     private final BooleanSupplier isCurrent;
+    private final Function<String, SessionRefusal> refusalFinder;
     private int disconnectCount;
 
     /** {@code orderEncoder} supplies the timestamps. */
     TradeChannel(
             ItchLog log,
-            ItchBlocks format,
             List<OrderBook> books,
             ItchEncoder orderEncoder,
             Supplier<String> orderSessionName,
-            BooleanSupplier isCurrent) {
+            BooleanSupplier isCurrent,
+            Function<String, SessionRefusal> refusalFinder) {
         this.log = log;
-        this.format = format;
+        this.refusalFinder = refusalFinder;
         this.encoder = new ItchEncoder(books, log);
         this.orderEncoder = orderEncoder;
         this.orderSessionName = orderSessionName;
@@ -84,7 +86,7 @@ final class TradeChannel implements AutoCloseable {
             public @Nullable String findRefusal(String name, long requestedSequence) {
                 return !isCurrent.getAsBoolean() || name.equals(ALIAS) || name.equals(getName())
                         ? null
-                        : SessionNames.describeRefusal(name, getName(), format);
+                        : refusalFinder.apply(name).formatCause(getName());
             }
 
             @Override

@@ -240,7 +240,7 @@ public final class MoldChannel {
                 publisherIndex++;
                 loginTimer.schedule(END_OF_SESSION_DURATION_NS);
             } else {
-                continuesWindow &= !SessionRefusal.REPLACED.matches(cause) && !SessionRefusal.OTHER_DAY.matches(cause);
+                continuesWindow &= !SessionRefusal.REPLACED.matches(cause) && !SessionRefusal.namesAnotherDay(cause);
                 onUpstreamLost(cause);
             }
         }
