@@ -10,4 +10,6 @@ It shows no false or unmarked old book meanwhile: a book's age is measured on it
 **Attempts.** A write that ends a silence now shows whether it was retransmitted or its relay had paused. After a retransmission the subscriber waits four times that delay, for a minute.
 With 30% loss for 100 s, 30 simulated subscribers moved 18 times instead of 55, and twice instead of 40 times after the first 20 s. The first silence remains, and avoiding that move would break the one-second failover.
 
+Faster retransmissions then removed most moves at 10% loss, and a third at 30% ([bug 1130](1130-tcp-loss-causes-silences.md)). [No policy avoids the rest](../catch-up-limits.md#without-a-fix) and still leaves a frozen relay within the second.
+
 **Test.** `DelayedUpdatesTest.shouldNotReconnectOverTcpBecauseOfPacketLossAlone` is an expected failure. `shouldWaitLongerOverTcpForAMinuteAfterARetransmittedWrite` and `shouldMarkEveryOldBookWhileMostPacketsAreLost` pass.

@@ -32,6 +32,7 @@ import com.wakefield.wex.server.cpu.ThreadScheduler;
 import com.wakefield.wex.server.linux.LinuxSendQueueReader;
 import com.wakefield.wex.server.linux.PageCache;
 import com.wakefield.wex.server.linux.PortWatchdog;
+import com.wakefield.wex.server.linux.RetransmissionTuner;
 import com.wakefield.wex.server.monitor.NodeMonitor;
 import com.wakefield.wex.server.site.PassiveNodes;
 import com.wakefield.wex.server.warmup.NodeWarmUp;
@@ -136,6 +137,9 @@ final class NodeRunner {
                 ? PortWatchdog.tryStart(loop, nodeConfig.getEndpoint(Service.FIX))
                 : Optional.empty();
         watchdog.ifPresent(platform::setListenerObserver);
+        if (nodeConfig.kind() == NodeKind.RELAY) {
+            platform.setListenerObserver(RetransmissionTuner.loadTuner());
+        }
         platform.setSendQueueReader(LinuxSendQueueReader.loadReader());
         if (!isRoleChange) {
             warmUp(monitor, matcherExecutor);

@@ -40,5 +40,9 @@ interface CLibrary extends Library {
 
     int shutdown(int descriptor, int direction);
 
+    int setsockopt(int descriptor, int level, int option, int[] value, int length);
+
+    int getsockopt(int descriptor, int level, int option, int[] value, int[] length);
+
     int ioctl(int descriptor, long request, int[] result);
 }
