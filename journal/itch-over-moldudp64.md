@@ -25,4 +25,4 @@ The client library's `ItchClient` was not reused: it blocks in its own selector,
 On loopback at 380,000 messages/s, which is one partition's share of the surge, two of Nassau's readers each got all 4,214,332 messages. The second started 4 s late, and caught up within 2 s
 with 42,354 requests. The relay took 0.42 cores meanwhile, in one run on a crowded host.
 
-A multicast network has not been tried. A frozen publisher stopped a channel for 2.5 s, until [bug 1120](bugs/1120-frozen-publisher-stops-itch.md).
+Multicast has been tried only [on one machine](leads-feeds.md). A frozen publisher stopped a channel for 2.5 s, until [bug 1120](bugs/1120-frozen-publisher-stops-itch.md).

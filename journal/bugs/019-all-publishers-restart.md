@@ -12,6 +12,8 @@ Status: open.
 limit, so more frequent checkpoints would not keep it. Some running process must already have the books, which is what another publisher is.
 Only a replica is left. First-tier relays could fall back to it, but it would then poll thousands of books on its order path, with code that it has not compiled, so a double fault of the feeds would delay orders. [Starting from a replica's snapshot](../day-length.md#publishers) bounds the replay, but a restart still took about 2 s at best.
 
+Three later restarts with a journal of 120 kB, on 11 CPUs of a crowded host, were current after 3.9 to 4.9 s. The command and the node's JVM took 2.9 to 3.5 s to start, and the node 1.0 to 1.3 s more. So even a process that waited ready to start would miss the limit.
+
 **Test.** `PublisherNodeTest.shouldCatchUpInTimeAfterARestartOfAllPublishers`, an expected failure, shows the replay.
 
 **Cost.** None.

@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** The sockets were connected without being bound.
 
-**Fix.** They are bound to the relay's host, from which Linux also takes a multicast's interface. A loopback host is bound only for loopback destinations. Multicast on several interfaces was not tried.
+**Fix.** They are bound to the relay's host, from which Linux also takes a multicast's interface. A loopback host is bound only for loopback destinations. A multicast was [checked later](../leads-feeds.md).
 
 **Test.** `NioDatagramSocketTest`.
 

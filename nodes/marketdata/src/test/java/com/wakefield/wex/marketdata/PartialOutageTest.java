@@ -8,6 +8,7 @@ import com.wakefield.wex.config.cluster.Service;
 import com.wakefield.wex.marketdata.link.ParentLink;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.codec.Side;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.transport.Endpoint;
 import java.util.Collections;
@@ -84,10 +85,39 @@ class PartialOutageTest {
         cutRelay("relay-1-1", 1);
         feed.runFor(1_000);
 
-        assertThat(Stream.of(TestClusters.ACME, Symbols.encode(TestClusters.SECOND_PARTITION_LISTING.symbol()))
-                        .map(symbol -> !subscriber.client.findBook(symbol).isStale()))
-                .as("whether a book of each partition is current")
-                .containsOnly(true);
+        assertEachPartitionIsCurrent(subscriber);
+    }
+
+    @Test
+    void shouldUseTheRelayThatHasTheSubscribedPartitionIfTheRelaysAreAlsoCutFromEachOther() {
+        startFeed(1);
+        VerifyingSubscriber subscriber = feed.startSubscriber(0, 10, 0);
+        subscriber.subscribe(TestClusters.ACME);
+        feed.waitUntil(subscriber::isCurrent);
+
+        feed.simulation.getNetwork().partition("relay-1-0", "relay-1-1");
+        cutRelay("relay-1-0", 0);
+        cutRelay("relay-1-1", 1);
+        feed.partition.enterOrder(TestClusters.ACME, Side.BUY, 100, 100_000);
+
+        for (int checkCount = 0; checkCount < 30; checkCount++) {
+            feed.runFor(800);
+            assertThat(subscriber.isCurrent()).isTrue();
+        }
+    }
+
+    @Test
+    @ExpectedFailure(bug = 1131, message = "whether a book of each partition is current")
+    void shouldKeepBothPartitionsCurrentIfTheRelaysAreAlsoCutFromEachOther() {
+        startFeed(1);
+        VerifyingSubscriber subscriber = feed.subscribeToAll(0, 10, 0);
+
+        feed.simulation.getNetwork().partition("relay-1-0", "relay-1-1");
+        cutRelay("relay-1-0", 0);
+        cutRelay("relay-1-1", 1);
+        feed.runFor(1_000);
+
+        assertEachPartitionIsCurrent(subscriber);
     }
 
     @ParameterizedTest
@@ -188,6 +218,13 @@ class PartialOutageTest {
         feed.runFor(400);
 
         assertThat(subscribers).allMatch(VerifyingSubscriber::isCurrent);
+    }
+
+    private static void assertEachPartitionIsCurrent(VerifyingSubscriber subscriber) {
+        assertThat(Stream.of(TestClusters.ACME, Symbols.encode(TestClusters.SECOND_PARTITION_LISTING.symbol()))
+                        .map(symbol -> !subscriber.client.findBook(symbol).isStale()))
+                .as("whether a book of each partition is current")
+                .containsOnly(true);
     }
 
     private static IntStream getSeeds() {

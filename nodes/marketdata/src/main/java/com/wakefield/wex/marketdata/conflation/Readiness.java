@@ -41,9 +41,12 @@ public record Readiness(PartitionSet missingPartitions, PartitionSet siblingMiss
         return differsFromSibling() && !isLocalOutage();
     }
 
-    /** Returns the partitions of {@code session} if {@link #shouldMove} depends on them, and otherwise none. */
+    /**
+     * Returns the partitions of {@code session} if its move can depend on them, and otherwise none. A sibling that
+     * cannot be reached may lack others.
+     */
     public PartitionSet getUsedPartitions(@Nullable SubscriberSession session) {
-        return session != null && dependsOnSubscriptions() ? session.getPartitions() : PartitionSet.NONE;
+        return session != null && differsFromSibling() ? session.getPartitions() : PartitionSet.NONE;
     }
 
     public boolean shouldMove(PartitionSet usedPartitions) {

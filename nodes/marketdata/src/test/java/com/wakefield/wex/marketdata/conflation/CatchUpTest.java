@@ -8,6 +8,7 @@ import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.marketdata.SimulatedFeed;
 import com.wakefield.wex.marketdata.TestClusters;
 import com.wakefield.wex.marketdata.VerifyingSubscriber;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.testsupport.SimulatedLink;
 import java.util.List;
 import java.util.Map;
@@ -117,6 +118,15 @@ class CatchUpTest {
         losePower("relay-3-1");
 
         assertThat(measureCatchUpMs()).isLessThan(500);
+    }
+
+    @Test
+    @ExpectedFailure(bug = 1132, message = "the catch-up time in ms")
+    void shouldSkipANextRelayThatIsFrozenToo() {
+        feed.getProcess("relay-3-0").pause();
+        feed.getProcess("relay-3-1").pause();
+
+        assertThat(measureCatchUpMs()).as("the catch-up time in ms").isLessThan(1_000);
     }
 
     @ParameterizedTest
