@@ -274,6 +274,10 @@ test=replication.recovery.RecoveryFromSnapshotTest#shouldNotCountTheSnapshotOfAR
   define_mutation recover-from-a-snapshot-without-history StoredLogs \
   'return position == endPosition;' 'return true;'
 
+test=replication.consensus.RestartAvailabilityTest#shouldElectTheCurrentReplicaAtOnceIfOnlyOneThatStillReplaysHasTheLastEntry \
+  define_mutation stay-primary-while-replaying ReplicaProtocol \
+  'handover.startIfReplaying();' ''
+
 # The primary's share of matching
 test=gateway.forwarding.OverloadDelayTest#shouldDrainTheBacklogOfAPrimaryThatSendsReports \
   define_mutation apply-one-slice-at-the-primary ReplicaProtocol \

@@ -61,7 +61,9 @@ final class PastRecords implements DayRecords {
         return IntStream.range(0, config.getPartitionCount()).allMatch(partition -> {
             long expectedSequence = partitions
                     .computeIfAbsent(partition, this::findPartition)
-                    .readAnyCopy(stored -> stored.getLastReportSequence(session));
+                    .readAnyCopy(stored -> config.removedSessions().containsKey(session)
+                            ? findLastAnswerSequence(stored, session)
+                            : stored.getLastReportSequence(session));
             return shards.computeIfAbsent(shard, this::findShard)
                     .readAnyCopy(stored -> stored.getLastReportSequence(session, partition) >= expectedSequence);
         });
@@ -107,6 +109,16 @@ final class PastRecords implements DayRecords {
     public void close() {
         CloseHelper.closeAll(partitions.values());
         CloseHelper.closeAll(shards.values());
+    }
+
+    /** A shard gets no reports after a session's removal. They answer no request, and come from the partitions. */
+    private static long findLastAnswerSequence(StoredPartition stored, int session) {
+        MutableLong sequence = new MutableLong();
+        if (!stored.readReports(
+                session, report -> sequence.set(report.requestId() == 0 ? sequence.get() : report.reportSequence()))) {
+            throw new IllegalStateException("the output log lacks a block of session " + session);
+        }
+        return sequence.get();
     }
 
     /** A failure of {@code listener} is no reason to read another copy. */

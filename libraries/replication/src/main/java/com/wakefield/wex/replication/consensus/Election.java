@@ -59,6 +59,9 @@ final class Election {
     private long voteDeadlineNs;
     private long firstElectionNs = Long.MAX_VALUE;
 
+    /** Whether a candidate's journal has been shorter than this replica's, since there last was a live primary. */
+    private boolean hasRefusedShorterJournal;
+
     /** One round of requests by this replica. */
     private static final class Ballot {
         private final VotePhase phase;
@@ -96,6 +99,7 @@ final class Election {
             nextAttemptNs = 0;
             nextPreVoteGrantNs = 0;
             voteDeadlineNs = 0;
+            hasRefusedShorterJournal = false;
         } else if (nowNs >= nextAttemptNs && !isVoteUnderWay()) {
             nextAttemptNs = nowNs + Timeouts.DEFAULTS.heartbeatIntervalNs();
             requestPreVotes();
@@ -277,10 +281,11 @@ final class Election {
         boolean needsColdElection = recoveringPeerCount >= (state.isRecovering() ? 1 : 2);
         boolean canBeCandidate = (needsColdElection ? coldElectionGuard.canBeCandidate() : !state.isRecovering())
                 && !defersFirstElection();
-        // A replica could take no inputs before it has applied its backlog, so until then it only votes.
+        // A replica could take no inputs before it has applied its backlog, so until then it only votes. If that
+        // elects nobody, it wins in order to pass its entries on, and then hands over.
         if (!canBeCandidate
                 || storage.isStalled(loop.getNowNs())
-                || !storage.getApplier().isCurrent(state.getSavedPosition())) {
+                || !(hasRefusedShorterJournal || storage.getApplier().isCurrent(state.getSavedPosition()))) {
             cancel();
             return;
         }
@@ -333,6 +338,10 @@ final class Election {
         findProxiedStatus(candidate).ifPresent(status -> state.adoptEpoch(status.epoch()));
         // Both backups notice a dead primary at once. A total order on candidates avoids a split vote.
         int comparison = compareJournals(request);
+        if (comparison < 0 && !hasRefusedShorterJournal && !state.isRecovering()) {
+            hasRefusedShorterJournal = true;
+            nextAttemptNs = 0;
+        }
         if (preVote != null && (comparison < 0 || (comparison == 0 && ownIndex < candidate.getIndex()))) {
             nextAttemptNs = 0;
             return false;

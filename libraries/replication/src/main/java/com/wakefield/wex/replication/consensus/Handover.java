@@ -132,6 +132,13 @@ final class Handover {
         }
     }
 
+    /** Hands over if this replica cannot take inputs for a while, and a backup could. */
+    void startIfReplaying() {
+        if (primaryRole.isReplaying() && peerSet.getPeers().stream().anyMatch(this::canSucceed)) {
+            start(index -> true, new Move(Move.Reason.SLOW, "it is still applying its journal"));
+        }
+    }
+
     /** Call this at each heartbeat. Hands over if this replica's disk sets the pace, and a backup's keeps up. */
     void startIfDiskIsBehind() {
         if (storage.getDiskHeadroomPercent() > MIN_HEADROOM_PERCENT) {

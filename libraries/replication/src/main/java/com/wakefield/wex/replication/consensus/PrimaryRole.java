@@ -52,6 +52,7 @@ final class PrimaryRole {
     private long timedPosition;
     private long timedStartNs;
     private long electionNs;
+    private long savedPositionAtElection;
     private boolean firstEntrySaved;
 
     PrimaryRole(EventLoop loop, ReplicaState state, PeerSet peerSet, Storage<?> storage) {
@@ -71,6 +72,7 @@ final class PrimaryRole {
         state.setRole(ReplicaRole.PRIMARY);
         timedPosition = 0;
         electionNs = loop.getNowNs();
+        savedPositionAtElection = state.getSavedPosition();
         firstEntrySaved = false;
         if (historyId != History.NO_ID) {
             DirectBuffer input = History.encodeInput(historyId, storage.getKnownSavedPosition());
@@ -91,6 +93,11 @@ final class PrimaryRole {
         journal.discardOpenEntry();
         streams.clear();
         backupAppliedPosition = 0;
+    }
+
+    /** Returns whether this replica is the primary, and far behind in applying what was saved before its election. */
+    boolean isReplaying() {
+        return state.isPrimary() && !storage.getApplier().isCurrent(savedPositionAtElection);
     }
 
     /** Returns the highest position that a backup has announced as applied in this epoch, or 0. */

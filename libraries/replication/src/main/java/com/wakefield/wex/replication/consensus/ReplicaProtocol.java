@@ -217,6 +217,7 @@ final class ReplicaProtocol implements PeerSet.Handler {
             handover.start(index -> true, null);
         }
         handover.startIfReadsStall(nowNs);
+        handover.startIfReplaying();
         workCount += handover.poll(nowNs);
         if (broadcastRole != state.getRole()) {
             broadcastRole = state.getRole();

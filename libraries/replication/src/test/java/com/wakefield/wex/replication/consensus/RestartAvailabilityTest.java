@@ -70,6 +70,27 @@ class RestartAvailabilityTest {
     }
 
     @Test
+    void shouldElectTheCurrentReplicaAtOnceIfOnlyOneThatStillReplaysHasTheLastEntry() {
+        replicaSet.saveInputsAtRate(1, 2_000);
+        replicaSet.finishBackgroundWork();
+        firstBackup.crash();
+        firstBackup.start();
+        replicaSet.waitUntil(() -> firstBackup.getReplica() != null);
+        firstBackup.getDisk().setReadLatencyNs(Duration.ofSeconds(1).toNanos());
+        replicaSet.waitUntil(() -> firstBackup.getReplica().getRole() == ReplicaRole.BACKUP);
+        setLinkBlocked(primary, secondBackup, true);
+        replicaSet.saveInputs(1);
+
+        primary.crash();
+        replicaSet.getSimulation().runFor(Duration.ofSeconds(2));
+
+        assertThat(firstBackup.isServing()).isFalse();
+        assertThat(secondBackup.isPrimary()).isTrue();
+        replicaSet.saveInputs(1);
+        assertThat(secondBackup.getStateMachine().getInputCount()).isEqualTo(2_002);
+    }
+
+    @Test
     void shouldElectAnotherPrimaryWhileTheStartRecordOfTheFirstStalls() {
         firstBackup.crash();
         secondBackup.crash();

@@ -116,6 +116,12 @@ class InquiryIT extends SystemTestBase {
                         runWex("admin export-trades --dir D --member member-1").strip()))
                 .content()
                 .contains("," + clOrdId + ",");
+
+        LocalDate date = LocalDate.parse(Integer.toString(config.tradingDay()), DateTimeFormatter.BASIC_ISO_DATE);
+        runWex("admin next-day --dir D " + date.plusDays(1));
+        assertThat(readRows(
+                        "find-order --member member-1 --day " + date + " --cl-ord-id " + clOrdId, "events", "report"))
+                .containsExactly("accepted", "filled", "canceled", "broken");
     }
 
     @Test
