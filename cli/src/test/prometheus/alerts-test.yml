@@ -273,3 +273,14 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, partition: "0" }
             exp_annotations: { summary: "The matcher of partition 0 differs from the cluster's files in 2 items" }
+
+  - interval: 1m
+    input_series:
+      - { series: 'wex_mold_channel_ready{node="relay-1-0", request_port="7100"}', values: '1x10 0x10' }
+      - { series: 'wex_mold_channel_ready{node="relay-1-0", request_port="7101"}', values: '1x20' }
+    alert_rule_test:
+      - alertname: WexMoldChannelDown
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { severity: critical, node: relay-1-0, request_port: "7100" }
+            exp_annotations: { summary: "The MoldUDP64 channel at port 7100 of relay-1-0 has no publisher" }

@@ -169,3 +169,10 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.node }} is at {{ $value | humanizePercentage }} of its connection limit"
+
+      - alert: WexMoldChannelDown
+        expr: max by (node, request_port) (wex_mold_channel_ready) == 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "The MoldUDP64 channel at port {{ $labels.request_port }} of {{ $labels.node }} has no publisher"

@@ -257,6 +257,11 @@ final class SymbolCommands {
             MatcherStatuses matchers = MatcherStatuses.readAll(client);
             matchers.requireClosedMarket("delisting a symbol");
             SymbolStatus status = requireJournaled(matchers, symbol);
+            String pinAdvice = findListing(client.getConfig(), symbol)
+                    .filter(Listing::pinned)
+                    .map(listing ->
+                            ", and give the next wex admin next-day --pin " + symbol + "=" + listing.partition())
+                    .orElse("");
             changeConfig(
                     client,
                     matchers.addChecks(draft -> editListings(
@@ -268,7 +273,7 @@ final class SymbolCommands {
                     "to undo it: wex admin list-symbol " + symbol + " " + Prices.format(status.lastOrReferencePrice())
                             + " --collar " + BigDecimal.valueOf(status.collarBasisPoints(), 2)
                             + (status.luldTier() == 0 ? "" : " --luld-tier " + status.luldTier())
-                            + (status.halted() ? ", and wex admin halt " + symbol : ""));
+                            + (status.halted() ? ", and wex admin halt " + symbol : "") + pinAdvice);
         }
     }
 

@@ -1,13 +1,11 @@
 package com.wakefield.wex.admin;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.wakefield.wex.protocol.ProtocolException;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
-import java.io.ByteArrayOutputStream;
+import java.io.InputStream;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A client's connection to one node's admin port. Use it only on its event loop. */
 public final class AdminConnection implements AutoCloseable {
-    private final Map<Long, CompletableFuture<String>> repliesByRequestId = new TreeMap<>();
+    private final Map<Long, CompletableFuture<InputStream>> repliesByRequestId = new TreeMap<>();
     private final EncryptedChannel channel;
     private final Connection connection;
     private long lastRequestId;
@@ -28,10 +26,13 @@ public final class AdminConnection implements AutoCloseable {
 
     /** Returns the reply, which fails with an {@link OperationException} on a refusal or if the connection closes. */
     public <Q extends Record, R extends Record> CompletableFuture<R> sendRequest(Operation<Q, R> operation, Q request) {
-        CompletableFuture<String> reply = new CompletableFuture<>();
+        CompletableFuture<InputStream> reply = new CompletableFuture<>();
         if (closeCause == null) {
             repliesByRequestId.put(++lastRequestId, reply);
-            channel.sendEnvelope(new Envelope(lastRequestId, operation.name(), JsonRecords.format(request)));
+            MessagePages.sendMessage(
+                    operation.name(),
+                    request,
+                    (type, body) -> channel.sendEnvelope(new Envelope(lastRequestId, type, body)));
         } else {
             reply.completeExceptionally(new OperationException(closeCause));
         }
@@ -48,22 +49,20 @@ public final class AdminConnection implements AutoCloseable {
     }
 
     private final class ReplyListener implements EncryptedChannel.Listener {
-        /** The pages of one reply are consecutive. */
-        private ByteArrayOutputStream pagedJson = new ByteArrayOutputStream();
+        private final MessagePages.Receiver pages = new MessagePages.Receiver();
 
         @Override
         public void onEnvelope(Envelope envelope) {
-            CompletableFuture<String> reply = repliesByRequestId.get(envelope.requestId());
+            CompletableFuture<InputStream> reply = repliesByRequestId.get(envelope.requestId());
             if (reply == null) {
                 throw new ProtocolException("requestId " + envelope.requestId() + " is not waiting for a reply");
             }
             if (envelope.type().equals(Envelope.PAGE)) {
-                pagedJson.writeBytes(ReplyPages.decodePage(envelope.body()));
+                pages.addPage(envelope.body());
                 return;
             }
             repliesByRequestId.remove(envelope.requestId());
-            String json = pagedJson.size() > 0 ? pagedJson.toString(UTF_8) : envelope.body();
-            pagedJson = new ByteArrayOutputStream();
+            InputStream json = pages.takeJson(envelope.body());
             if (envelope.type().equals(Envelope.REPLY)) {
                 reply.complete(json);
             } else {

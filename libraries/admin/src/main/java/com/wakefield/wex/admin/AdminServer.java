@@ -9,6 +9,7 @@ import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
+import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -74,6 +75,7 @@ public final class AdminServer implements Acceptor {
         private final String username;
         private final String secret;
         private final EncryptedChannel channel;
+        private final MessagePages.Receiver pages = new MessagePages.Receiver();
 
         Caller(String username, String secret) {
             this.username = username;
@@ -83,6 +85,11 @@ public final class AdminServer implements Acceptor {
 
         @Override
         public void onEnvelope(Envelope request) {
+            if (request.type().equals(Envelope.PAGE)) {
+                pages.addPage(request.body());
+                return;
+            }
+            InputStream json = pages.takeJson(request.body());
             try {
                 if (!secret.equals(findPassword(username))) {
                     throw new OperationException("the secret of operator " + username + " has been revoked");
@@ -91,7 +98,7 @@ public final class AdminServer implements Acceptor {
                 if (route == null) {
                     throw new OperationException("the node is starting, or has no operation '" + request.type() + "'");
                 }
-                dispatchRequest(route, request);
+                dispatchRequest(route, request.requestId(), json);
             } catch (OperationException e) {
                 sendReply(request.requestId(), CompletableFuture.failedFuture(e));
             }
@@ -100,11 +107,12 @@ public final class AdminServer implements Acceptor {
         @Override
         public void onClose(String cause) {}
 
-        private <Q extends Record, R extends Record> void dispatchRequest(Route<Q, R> route, Envelope envelope) {
-            Q request = JsonRecords.parse(route.operation.requestType(), envelope.body());
+        private <Q extends Record, R extends Record> void dispatchRequest(
+                Route<Q, R> route, long requestId, InputStream json) {
+            Q request = JsonRecords.parse(route.operation.requestType(), json);
             route.executor.execute(() -> {
                 CompletableFuture<R> reply = invokeHandler(route, request);
-                Replies.runWhenDone(reply, loop::execute, () -> sendReply(envelope.requestId(), reply));
+                Replies.runWhenDone(reply, loop::execute, () -> sendReply(requestId, reply));
             });
         }
 
@@ -122,7 +130,7 @@ public final class AdminServer implements Acceptor {
             if (reply.isCompletedExceptionally()) {
                 sender.accept(Envelope.REFUSAL, Replies.describeFailure(reply));
             } else {
-                ReplyPages.sendReply(reply.join(), sender);
+                MessagePages.sendMessage(Envelope.REPLY, reply.join(), sender);
             }
         }
     }

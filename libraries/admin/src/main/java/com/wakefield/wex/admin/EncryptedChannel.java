@@ -27,7 +27,7 @@ final class EncryptedChannel implements ConnectionHandler {
     private static final int VERSION = 1;
     private static final int MAX_FRAGMENT_LENGTH = 16 * 1024;
 
-    /** Several times the configuration of a cluster with the most accounts and nodes. */
+    /** Far above one of the {@link MessagePages}. Twice this bounds the pages that wait in a connection. */
     private static final int MAX_MESSAGE_LENGTH = 32 << 20;
 
     static final ConnectionOptions OPTIONS = new ConnectionOptions(

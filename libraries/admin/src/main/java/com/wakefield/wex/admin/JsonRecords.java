@@ -1,5 +1,7 @@
 package com.wakefield.wex.admin;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.jr.ob.JSON;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -10,11 +12,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the records of the admin channel to and from JSON, with Jackson jr because it loads quickly. */
 final class JsonRecords {
+    /** The text of a configuration file is one string, so only the channel limits a string's length. */
+    private static final JSON MAPPER = JSON.builder(JsonFactory.builder()
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxStringLength(Integer.MAX_VALUE)
+                            .build())
+                    .build())
+            .build();
+
     private JsonRecords() {}
 
     static String format(Record value) {
         try {
-            return JSON.std.asString(value);
+            return MAPPER.asString(value);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot format " + value.getClass().getName() + " as JSON", e);
         }
@@ -22,16 +32,19 @@ final class JsonRecords {
 
     static void write(Record value, OutputStream output) {
         try {
-            JSON.std.write(value, output);
+            MAPPER.write(value, output);
         } catch (IOException e) {
             throw new UncheckedIOException("cannot write " + value.getClass().getName() + " as JSON", e);
         }
     }
 
-    /** Parses {@code json}, or throws an {@link OperationException} if it is malformed or has a null at any depth. */
-    static <T extends Record> T parse(Class<T> type, String json) {
+    /**
+     * Parses {@code json}, a string or a stream, or throws an {@link OperationException} if it is malformed or has a
+     * null at any depth.
+     */
+    static <T extends Record> T parse(Class<T> type, Object json) {
         try {
-            T value = JSON.std.beanFrom(type, json);
+            T value = MAPPER.beanFrom(type, json);
             requireNoNull(value, "value");
             return value;
         } catch (IOException | ReflectiveOperationException e) {

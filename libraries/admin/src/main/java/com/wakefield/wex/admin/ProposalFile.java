@@ -3,8 +3,10 @@ package com.wakefield.wex.admin;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.text.AtomicFile;
 import com.wakefield.wex.config.text.InputException;
 import com.wakefield.wex.config.text.TextFiles;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,9 +38,10 @@ record ProposalFile(Path file) implements ConfigAcceptor.ProposalStore {
 
     @Override
     public void writeProposal(ConfigFiles files) {
-        try {
-            TextFiles.writeSecret(file, JsonRecords.format(files));
-        } catch (UncheckedIOException e) {
+        try (AtomicFile target = new AtomicFile(file, TextFiles.SECRET_MODE)) {
+            JsonRecords.write(files, target.getOutput());
+            target.commit();
+        } catch (IOException | UncheckedIOException e) {
             throw new OperationException("cannot accept configuration " + files + ": " + e.getMessage(), e);
         }
     }

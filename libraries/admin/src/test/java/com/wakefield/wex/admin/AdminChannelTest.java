@@ -66,6 +66,19 @@ class AdminChannelTest {
     }
 
     @Test
+    void shouldPassARequestWithOneTextThatExceedsTheLimitOfAMessage() {
+        String text = "ACME,10.00,1,0\n".repeat(2_500_000);
+        Operation<Batch, Empty> operation = new Operation<>("write", Batch.class, Empty.class);
+        registry.register(operation, (operator, request) -> {
+            assertThat(request.equals(new Batch(text, List.of(), Map.of()))).isTrue();
+            return new Empty();
+        });
+
+        assertThat(waitForReply(connection.sendRequest(operation, new Batch(text, List.of(), Map.of()))))
+                .isEqualTo(new Empty());
+    }
+
+    @Test
     void shouldReturnARefusalAndKeepTheConnection() {
         registry.register(ECHO, (operator, batch) -> {
             throw new OperationException("not the primary");

@@ -1,6 +1,7 @@
 package com.wakefield.wex.config;
 
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toUnmodifiableMap;
 
 import com.wakefield.wex.config.accounts.CredentialsFile;
 import com.wakefield.wex.config.accounts.DisabledMembersFile;
@@ -60,7 +61,10 @@ public record ConfigFiles(long revision, Map<String, String> textsByName) {
     private static final Set<String> SECRET_NAMES = Set.of(CredentialsFile.NAME, OperatorsFile.NAME);
 
     public ConfigFiles {
-        textsByName = Map.copyOf(textsByName);
+        // A new copy of each unchanged file would fill a node's old generation, whose collection pauses the node.
+        textsByName = textsByName.entrySet().stream()
+                .collect(toUnmodifiableMap(
+                        Map.Entry::getKey, entry -> entry.getValue().intern()));
     }
 
     /** Returns the position of these files among the cluster's configurations. */

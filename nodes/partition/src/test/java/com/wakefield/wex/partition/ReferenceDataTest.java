@@ -17,7 +17,6 @@ import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.auction.HaltReason;
-import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.transport.Credentials;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -84,7 +83,6 @@ class ReferenceDataTest {
     }
 
     @Test
-    @ExpectedFailure(bug = 848, message = "the bytes that a reload allocates")
     void shouldReloadUnchangedAccountsWithoutFillingTheYoungGeneration(@TempDir Path directory) {
         Path file = directory.resolve(CredentialsFile.NAME);
         CredentialsFile.write(

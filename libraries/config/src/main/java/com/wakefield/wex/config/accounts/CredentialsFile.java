@@ -23,8 +23,12 @@ public final class CredentialsFile {
     private CredentialsFile() {}
 
     public static List<Account> read(Path file) {
+        return INTERNER.readRows(file, NAME, text -> parseText(file, text));
+    }
+
+    private static List<Account> parseText(Path file, String text) {
         List<Account> accounts = new ArrayList<>();
-        try (CsvReader csv = CsvReader.open(file, COLUMNS)) {
+        try (CsvReader csv = CsvReader.openText(file, text, List.of(COLUMNS))) {
             while (csv.nextRow()) {
                 Account account = readAccount(csv);
                 csv.requireUnique("session " + account.session());

@@ -48,13 +48,16 @@ public final class MembersFile {
      * Reads the rules of the members of {@code accounts}. A misspelled member or column is an error, not "no limit".
      */
     public static List<MemberRules> read(Path file, List<Account> accounts) {
+        return Files.notExists(file)
+                ? new ArrayList<>()
+                : INTERNER.readRows(file, List.copyOf(accounts), text -> parseText(file, text, accounts));
+    }
+
+    private static List<MemberRules> parseText(Path file, String text, List<Account> accounts) {
         List<MemberRules> members = new ArrayList<>();
-        if (Files.notExists(file)) {
-            return members;
-        }
         Set<String> knownMembers =
                 accounts.stream().map(Account::member).collect(Collectors.toCollection(ObjectHashSet::new));
-        try (CsvReader csv = CsvReader.open(file, MEMBER)) {
+        try (CsvReader csv = CsvReader.openText(file, text, List.of(MEMBER))) {
             csv.rejectOtherColumns(COLUMNS);
             while (csv.nextRow()) {
                 MemberRules rules = readRules(csv);

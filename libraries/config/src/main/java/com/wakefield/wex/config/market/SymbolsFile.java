@@ -93,7 +93,11 @@ public final class SymbolsFile {
 
     /** Reads a cluster's file, which assigns every symbol to one of {@code partitionCount} partitions. */
     public static List<Listing> readAssigned(Path file, int partitionCount) {
-        try (CsvReader csv = CsvReader.open(file, "symbol", "reference_price", "partition")) {
+        return INTERNER.readRows(file, partitionCount, text -> parseAssigned(file, text, partitionCount));
+    }
+
+    private static List<Listing> parseAssigned(Path file, String text, int partitionCount) {
+        try (CsvReader csv = CsvReader.openText(file, text, List.of("symbol", "reference_price", "partition"))) {
             int partitionColumn = csv.findColumn("partition");
             int[] symbolCounts = new int[partitionCount];
             return readRows(file, csv, () -> {

@@ -87,6 +87,8 @@ class InquiryIT extends SystemTestBase {
         }
         startWex("admin find-order --dir D --member member-1 --cl-ord-id " + clOrdId + " --day " + date)
                 .expectFailure("lacks reports of session " + account.session());
+        assertThat(startWex("admin delist-symbol --dir D ACME").expectSuccess().readErrors())
+                .contains("--pin ACME=" + otherPartition);
     }
 
     @Test
