@@ -19,8 +19,21 @@ several lasting objects per account and symbol.
 
 The host's load makes these runs incomparable, and another of the second kind ended with a timeout of the command. The JVM option was dropped, since it showed no gain and raises the memory of a large heap.
 
-**Possible fix.** Send only the files that have changed, and parse only those. A full collection would still visit every account, so replicas should also keep them in flat arrays.
+**Second attempt.** A file whose text has not changed is no longer parsed, its text is shared, and [requests are paged](1191-long-admin-requests.md) too. One run each, on a crowded host:
 
-**Test.** `RowInternerTest`. `ReferenceDataTest.shouldReloadUnchangedAccountsWithoutFillingTheYoungGeneration` is an expected failure.
+| One `set-limits`, on a replica | Young collections | Full ones |
+|---|---|---|
+| Before, with 65,535 accounts and symbols | 7 | 1 |
+| After, with 60,000 accounts: the day's first | 1 or 2, of up to 277 ms | 1 on two of the replicas |
+| After: the next | 2, of 5 to 49 ms | 0 |
 
-**Cost.** Reading 60,000 accounts takes 620 to 660 ms of CPU time instead of 460 to 510 ms, without the optimizing compiler.
+The original case still had 3 elections in three commands, and 8 collections over 45 ms.
+
+**What remains.** The matcher's sessions are about 55 MB of small objects. The first collection after the start of a day copies them, whatever causes it, and then has to grow the heap by a full collection. Each change also still sends every file three times,
+and moves 15 to 20 MB of transient copies to the old generation, so a full collection recurs every few changes.
+
+**Possible fix.** Keep sessions in native memory, and send only the files that have changed.
+
+**Test.** `RowInternerTest`, `ReferenceDataTest.shouldReloadUnchangedAccountsWithoutFillingTheYoungGeneration`. `ReferenceDataTest.shouldKeepTheSessionsOfTheMostAccountsOutOfTheHeap` is an expected failure.
+
+**Cost.** Parsing 60,000 accounts takes 620 to 660 ms of CPU time instead of 460 to 510 ms, without the optimizing compiler.

@@ -10,10 +10,10 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.Enumeration;
-import java.util.Iterator;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.zip.Deflater;
@@ -67,19 +67,19 @@ final class MessagePages extends OutputStream {
             if (bodies.isEmpty()) {
                 return new ByteArrayInputStream(lastBody.getBytes(UTF_8));
             }
-            Iterator<String> pages = bodies.iterator();
+            List<String> pages = bodies;
             bodies = new ArrayList<>();
-            return new SequenceInputStream(new Enumeration<>() {
+            return new SequenceInputStream(Collections.enumeration(new AbstractList<InputStream>() {
                 @Override
-                public boolean hasMoreElements() {
-                    return pages.hasNext();
+                public int size() {
+                    return pages.size();
                 }
 
                 @Override
-                public InputStream nextElement() {
-                    return new ByteArrayInputStream(decodePage(pages.next()));
+                public InputStream get(int index) {
+                    return new ByteArrayInputStream(decodePage(pages.get(index)));
                 }
-            });
+            }));
         }
     }
 

@@ -8,20 +8,26 @@ import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.accounts.AccessProtocol;
 import com.wakefield.wex.config.accounts.Account;
 import com.wakefield.wex.config.accounts.CredentialsFile;
+import com.wakefield.wex.config.accounts.MemberRules;
 import com.wakefield.wex.config.cluster.ClusterSettings;
 import com.wakefield.wex.config.cluster.NodeCounts;
 import com.wakefield.wex.config.cluster.NodePlanner;
 import com.wakefield.wex.config.market.Listing;
+import com.wakefield.wex.matching.MatchingEngine;
 import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
 import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
+import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.protocol.MarketStatus;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.auction.HaltReason;
+import com.wakefield.wex.protocol.control.ControlInputs;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import com.wakefield.wex.transport.Credentials;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,5 +106,27 @@ class ReferenceDataTest {
         assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
                 .as("the bytes that a reload allocates")
                 .isLessThan(16 << 20);
+    }
+
+    @Test
+    @ExpectedFailure(bug = 848, message = "the heap bytes of the sessions")
+    void shouldKeepTheSessionsOfTheMostAccountsOutOfTheHeap() {
+        List<DirectBuffer> inputs = IntStream.rangeClosed(1, 60_000)
+                .mapToObj(session -> ControlInputs.encodeSessionRules(
+                        session, MemberRules.createDefault("m").toSessionRules(session)))
+                .toList();
+        List<LogRecord> entries = IntStream.range(0, 200)
+                .mapToObj(index -> TestEntries.createEntry(inputs.subList(300 * index, 300 * (index + 1))))
+                .toList();
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        try (MatchingEngine engine = MatchingEngine.createWithoutReports()) {
+            long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+            entries.forEach(entry -> engine.onEntry(entry, (timestampNs, frame) -> {}));
+
+            assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+                    .as("the heap bytes of the sessions")
+                    .isLessThan(16 << 20);
+        }
     }
 }
