@@ -118,6 +118,37 @@ At 35,000/s on the slower host, the old code forwarded 13,900, and the kept chan
 that more often: with 0.7 ms, turns forwarded 16,600 of 50,000/s against the old code's 25,000. Taking waiting sockets out of the poll lost 12%. Turns also refused 291 orders per second of the other sessions beside a flood, against 52, in one run.
 Delaying every current read by an iteration, for larger batches, lost a fifth to a half in the simulator.
 
+## Leaving the excess unread
+
+Each half of the aim can be met alone. These are runs of `SaturatedShardTest`'s load for 600 ms, with one seed. The capacity is 7,000/s, and 21,000/s are offered with 120 cancels. None of the changes was kept.
+
+| Change | Accepted per s | Cancels |
+|---|---|---|
+| None | 3,100 | All within 31 ms |
+| A connection whose input has expired is not read again | 7,500 | 73 unanswered |
+| Only the five largest sessions are read | 10,800 | 64 unanswered |
+| Expired input always waits for 20 ms, even if no other is queued | 2,500 | 29 ms |
+| Expired input is read in slices of 700 µs and postponed for 30 ms, and large batches have no lower limit | 4,200 | 37 ms |
+| Also, all input but the three largest sessions' is postponed | 3,400 | 14 ms |
+| Also, a rotating 30% of the sessions instead | 3,200 | 17 ms |
+
+A cancel can be answered only after all earlier bytes of its stream are read, and its answer follows their refusals. Reading all input takes 49% of the simulated thread, 6,300 reports would take 14%, and replication takes 10%.
+That leaves about 10,700 socket calls per second for members and order gateways. The unchanged code makes 12,700, and has 1.6 orders in each write to a gateway, where the aim needs about 3.3.
+Only large sessions send that many within the queue limit, and preferring them is the opposite of isolating a flood. The longer slice shows the same conflict. It applied only to input under 50 ms old:
+
+| Slice of expired input | 350 µs (kept) | 700 µs | 1,250 µs |
+|---|---|---|---|
+| Simulated, three seeds: accepted of 21,000/s | 2,900 to 3,100 | 3,500 to 3,700 | 3,700 to 3,900 |
+| Simulated, one session at 14,000/s: the others' busy orders | 1.6% | 7.0% | 8.5% |
+| The same at 20,000/s | 1.4% | 1.7% | 22% |
+| Real: orders and cancels forwarded of 20,000/s | 12,600 | 11,600 | 11,500 |
+| Of 30,000/s | 11,800 | 13,400 | 11,600 |
+| Of 60,000/s | 8,900 | 11,000 | 12,300 |
+| Of 90,000/s | 3,400 | 3,300 | 2,100 |
+
+The real rows are of one unchecked run that switched every 250 ms, on 11 CPUs of an overloaded host, with journals in memory. Even 20,000/s exceeded its capacity, so they show no gain, and say little about a quiet host.
+With nearly all orders refused, the primary's thread there spent 36% in system calls, 20% applying, 17% parsing and 9% formatting. No Java method had more than 6%.
+
 ## What stands in the way
 
 No schedule can reach the aim. A refusal takes about a fifth of a request's time at the capacity: 6 of 28 µs on a busy EPYC core. So at three times the capacity, refusals take over 40% of the thread before any socket call.

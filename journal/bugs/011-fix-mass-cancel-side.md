@@ -23,5 +23,7 @@ A journal that an earlier release began keeps the first fix for that day. Before
 
 **Test.** `SideMassCancelTest.shouldKeepEveryCoveredOrderFromTradingOnceTheFirstIsCanceled` and `SideMaskMassCancelTest`. `ReferenceEquivalenceTest` draws side masks too. `UpgradedDaySideMassCancelTest` covers the first fix.
 
-**Cost.** The matcher's trie lookup for each FIX order that rests or closes, which was not timed; the shard saves a table lookup for it. Native sessions keep their dense lists.
+**Cost.** The matcher reads a trie for each FIX order that rests or closes, and the shard saves a table lookup. On crowded CPUs, 20 million messages of `benchmarks/matcher-day` took 38, 40 and 43 s of CPU time
+with side lists in all sessions, against 25, 29 and 28 s without: 0.7 µs more for each. Native sessions keep their dense lists. The old code took 24, 28 and 25 s in turn with those runs,
+but 25.2, 25.8, 24.5 and 24.5 s against 25.0, 25.8, 25.1 and 25.3 when both shared one CPU.
 Two mass cancels with a Side are answered in order only within a partition, as those without.

@@ -6,7 +6,9 @@ Status: open.
 
 **Cause.** A refusal costs a fifth of an accepted request, on the same thread. [fix-overload](../fix-overload.md#what-stands-in-the-way) has the profile and the attempts.
 
-**Tried.** Later and longer postponement of expired input, which was kept, and serving connections in turns, which gained only in the simulator. The aim needs parsing, formatting and the members' sockets on further threads.
+**Tried.** Later and longer postponement of expired input, which was kept, and serving connections in turns, which gained only in the simulator.
+[Leaving the excess in its socket](../fix-overload.md#leaving-the-excess-unread) keeps the whole capacity, but leaves most cancels unanswered. Longer reads gain a quarter in the simulator, and let one session make the others busy.
+The aim needs parsing, formatting and the members' sockets on further threads.
 
 **Workaround.** Add shards.
 

@@ -5,6 +5,7 @@ import com.wakefield.wex.protocol.Booleans;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.OrderFlags;
 import com.wakefield.wex.protocol.Prices;
+import com.wakefield.wex.protocol.SideMasks;
 import com.wakefield.wex.protocol.Symbols;
 import com.wakefield.wex.protocol.attribute.AttributeDecoder;
 import com.wakefield.wex.protocol.codec.Action;
@@ -70,6 +71,8 @@ final class InputFormatter {
             }
         }
         text.append(OrderFlags.coversAllSessions(request.flags()) ? " all_sessions=true" : "");
+        int sideMask = SideMasks.decodeFlags(request.flags());
+        text.append(sideMask == SideMasks.ALL ? "" : " side_mask=" + sideMask);
         appendUnlessZero(text, "quantity", request.quantity());
         if (request.price() != 0) {
             text.append(" price=").append(Prices.format(request.price()));
