@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -42,7 +43,14 @@ public abstract class SystemTestBase {
             "--partitions 1 --gateways 1 --fix-shards 0 --publishers 1 --relays 1 --sessions 4 --set reserved_orders=1000";
     public static final String MINIMAL_CLUSTER = "--partitions 1 --gateways 1 --fix-shards 0 --publishers 0 --relays 0";
 
-    private static final Duration BUSY_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration STALL_TIMEOUT = Duration.ofMinutes(2);
+
+    /** The errors of limits that no option raises. These commands have then had no effect. */
+    private static final Map<String, String> STALL_ERRORS_BY_COMMAND = Map.of(
+            "order enter ", "wex: the exchange answered busy",
+            "book ", "wex: no book of ",
+            "admin find-order ", "the refusals of a gateway are missing",
+            "admin orders ", "no primary has answered");
 
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     public Path workingDirectory;
@@ -97,26 +105,34 @@ public abstract class SystemTestBase {
 
     /** Runs a command that must succeed, and returns its standard output. */
     public String runWex(String commandLine) {
-        List<WexProcess> runs = runUntilNotBusy(commandLine);
-        return runs.get(runs.size() - 1).expectSuccess().readOutput();
+        return runUntilServed(commandLine).expectSuccess().readOutput();
     }
 
-    /**
-     * Returns every run. A stalled disk can outlast the attempts of {@code wex order enter}, and BUSY guarantees that
-     * they had no effect.
-     */
-    private List<WexProcess> runUntilNotBusy(String commandLine) {
+    /** Repeats a command while it fails only because a node or a disk is stalled, and returns its last run. */
+    public WexProcess runUntilServed(String commandLine) {
+        List<WexProcess> runs = runWithRetries(commandLine);
+        return runs.get(runs.size() - 1);
+    }
+
+    /** Returns every run. The default timeout of {@code wex order} is shorter than a stall of this machine. */
+    private List<WexProcess> runWithRetries(String commandLine) {
+        boolean needsTimeout = commandLine.startsWith("order ") && !commandLine.contains("--timeout");
+        String timeoutOption = needsTimeout ? " --timeout " + STALL_TIMEOUT.toSeconds() : "";
         List<WexProcess> runs = new ArrayList<>();
-        long deadlineNs = System.nanoTime() + BUSY_TIMEOUT.toNanos();
+        long deadlineNs = System.nanoTime() + STALL_TIMEOUT.toNanos();
         WexProcess run;
         do {
-            run = startWex(commandLine);
+            run = startWex(commandLine + timeoutOption);
             runs.add(run);
         } while (run.waitForExit() != 0
-                && commandLine.startsWith("order enter ")
-                && run.readErrors().contains("wex: the exchange answered busy")
+                && isCausedByStall(commandLine, run.readErrors())
                 && System.nanoTime() - deadlineNs < 0);
         return runs;
+    }
+
+    private static boolean isCausedByStall(String commandLine, String errors) {
+        return STALL_ERRORS_BY_COMMAND.entrySet().stream()
+                .anyMatch(entry -> commandLine.startsWith(entry.getKey()) && errors.contains(entry.getValue()));
     }
 
     /**
@@ -139,7 +155,7 @@ public abstract class SystemTestBase {
 
     /** Runs a {@code wex order enter} that must be its session's first of the day. */
     public void enterFirstOrder(String commandLine) {
-        List<WexProcess> runs = runUntilNotBusy(commandLine);
+        List<WexProcess> runs = runWithRetries(commandLine);
         WexProcess order = runs.get(runs.size() - 1).expectSuccess();
         assertThat(order.readOutput()).startsWith("accepted ");
         assertThat(parseOrderId(order.readOutput()))

@@ -11,6 +11,7 @@ import com.wakefield.wex.protocol.codec.StreamOpenedDecoder;
 import com.wakefield.wex.system.SystemTestBase;
 import com.wakefield.wex.system.WexProcess;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,9 +27,28 @@ class RecoveryIT extends SystemTestBase {
     }
 
     @Test
-    void shouldLoseNothingWhenAPrimaryAndAGatewayAreKilledUnderLoad() throws IOException {
+    void shouldLoseNothingWhenAPrimaryAndAGatewayAreKilledUnderLoad() {
+        List<String> outputDirectories = new ArrayList<>();
+
+        // On a slow host, a load can end before the kill, or get only BUSY.
+        WexProcess.waitUntil("a load with fills whose sessions lose their gateway", () -> {
+            String outputDirectory = "O" + outputDirectories.size();
+            outputDirectories.add(outputDirectory);
+            JsonNode summary = killNodesUnderLoad(outputDirectory);
+            assertThat(summary.get("unanswered").asLong()).isZero();
+            return summary.get("fills").asLong() > 0
+                    && !listInterruptedSessions(outputDirectory).isEmpty();
+        });
+
+        assertThat(startWex("check --dir D " + String.join(" ", outputDirectories))
+                        .expectSafeHistory())
+                .contains("against 3 journals");
+    }
+
+    /** Kills and restarts a gateway and the primary, and returns the summary of the load. */
+    private JsonNode killNodesUnderLoad(String outputDirectory) {
         JsonNode gateway = findNodes(hasField("name", "gateway-0")).get(0);
-        WexProcess load = startLoad("O", "--dir D --profile steady --rate 4000 --seconds 12");
+        WexProcess load = startLoad(outputDirectory, "--dir D --profile steady --rate 4000 --seconds 12");
 
         killNodes(List.of(gateway, waitForPrimary()));
         List<Long> remainingPids = findPids();
@@ -37,20 +57,14 @@ class RecoveryIT extends SystemTestBase {
 
         assertThat(remainingPids).hasSize(3);
         assertThat(findPids()).hasSize(5).containsAll(remainingPids);
-        JsonNode summary = parseJson(TextFiles.read(workingDirectory.resolve("O/summary.json")));
-        assertThat(summary.get("fills").asLong()).isPositive();
-        assertThat(listInterruptedSessions())
-                .as("the sessions that lost their gateway during the load")
-                .isNotEmpty();
-        assertThat(summary.get("unanswered").asLong()).isZero();
-        assertThat(startWex("check O --dir D").expectSafeHistory()).contains("against 3 journals");
+        return parseJson(TextFiles.read(workingDirectory.resolve(outputDirectory + "/summary.json")));
     }
 
     /** Returns the sessions that sent a request after a login other than their first. */
-    private Set<Integer> listInterruptedSessions() throws IOException {
+    private Set<Integer> listInterruptedSessions(String outputDirectory) throws IOException {
         Map<Integer, Integer> loginCounts = new HashMap<>();
         Set<Integer> sessions = new HashSet<>();
-        readHistories("O", new HistoryListener() {
+        readHistories(outputDirectory, new HistoryListener() {
             @Override
             public void onStreamOpened(int session, StreamOpenedDecoder stream, long timeNs) {
                 loginCounts.merge(session, 1, Integer::sum);

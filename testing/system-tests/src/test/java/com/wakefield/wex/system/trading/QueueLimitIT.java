@@ -18,6 +18,7 @@ import com.wakefield.wex.protocol.codec.TimeInForce;
 import com.wakefield.wex.system.SystemTestBase;
 import com.wakefield.wex.system.WexProcess;
 import com.wakefield.wex.transport.EventLoop;
+import com.wakefield.wex.transport.Timer;
 import com.wakefield.wex.transport.system.SystemPlatform;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,8 +33,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class QueueLimitIT extends SystemTestBase {
     private static final int ORDER_COUNT = 100;
 
-    /** Far beyond an order's deadline. */
-    private static final Duration STOP_DURATION = Duration.ofSeconds(1);
+    /** The steps add up to more than an order's deadline, and than the 1 s for which a disconnected client holds it. */
+    private static final int STOP_STEP_COUNT = 20;
+
+    private static final Duration STOP_STEP_DURATION = Duration.ofMillis(100);
 
     @Test
     void shouldSequenceNoOrderLateAfterTheGatewayAndThenAllReplicasWereStopped() throws Exception {
@@ -77,8 +80,12 @@ class QueueLimitIT extends SystemTestBase {
             for (long orderId = 1; orderId <= ORDER_COUNT; orderId++) {
                 session.enter(orderId, Symbols.encode("ACME"), Side.BUY, 1, 10_0000, TimeInForce.DAY);
             }
-            long resumeNs = loop.getNowNs() + STOP_DURATION.toNanos();
-            loop.runUntil(() -> loop.getNowNs() > resumeNs, 0);
+            // A stall of this thread ends only one step, so the others still follow the orders' write.
+            Timer stepTimer = loop.createTimer(() -> {});
+            for (int step = 0; step < STOP_STEP_COUNT; step++) {
+                stepTimer.schedule(STOP_STEP_DURATION.toNanos());
+                loop.runUntil(() -> !stepTimer.isScheduled(), 0);
+            }
             sendSignal("CONT", nodes);
             loop.runUntil(() -> session.getUnansweredCount() == 0, 0);
         }
