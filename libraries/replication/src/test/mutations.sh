@@ -304,3 +304,6 @@ test=simulator.site.PromotionLossTest#shouldPrintTheLossAfterTwoOldReplicasHaveL
 test=simulator.site.BackupScenarioTest \
   define_mutation restore-without-syncing-the-copies StoredLogs \
   'output.sync();' ''
+test=simulator.site.PromotionScenarioTest#shouldKeepTheOpenOrdersThatAnInterruptedPromotionWouldHaveCanceled \
+  define_mutation apply-the-fork-of-an-abandoned-promotion PreparedFork \
+  'generation == site.generation() && site.wasActive()' 'true'
