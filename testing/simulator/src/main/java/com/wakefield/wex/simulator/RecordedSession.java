@@ -7,6 +7,7 @@ import com.wakefield.wex.client.TradingSession;
 import com.wakefield.wex.protocol.ReportListener;
 import com.wakefield.wex.protocol.Requests;
 import com.wakefield.wex.protocol.attribute.Attributes;
+import com.wakefield.wex.protocol.codec.Action;
 import com.wakefield.wex.protocol.codec.ReportDecoder;
 import com.wakefield.wex.protocol.codec.ReportEncoder;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
@@ -17,6 +18,7 @@ import com.wakefield.wex.simulator.cluster.SimulatedCluster;
 import com.wakefield.wex.testsupport.SimulatedProcess;
 import com.wakefield.wex.testsupport.Simulation;
 import com.wakefield.wex.transport.Clock;
+import org.agrona.collections.LongHashSet;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The production {@link TradingSession} of one client process, with the history of what it sent and received. */
@@ -31,6 +33,8 @@ final class RecordedSession implements SessionListener {
     private final TradingSession session;
     private final long firstRequestId;
     private final UnsafeBuffer sentRequest = new UnsafeBuffer(new byte[RequestEncoder.ENCODED_LENGTH]);
+    private final LongHashSet unansweredCancelIds = new LongHashSet();
+    private long lastCancelAnswerNs = Long.MIN_VALUE;
 
     RecordedSession(
             SimulatedCluster cluster,
@@ -61,11 +65,19 @@ final class RecordedSession implements SessionListener {
         return requestId >= firstRequestId && requestId < session.getNextRequestId();
     }
 
+    /** Returns the simulated time of the last answer to a cancel of one order. */
+    long getLastCancelAnswerNs() {
+        return lastCancelAnswerNs;
+    }
+
     void send(RequestDecoder request) {
         Attributes attributes = RequestGenerator.getAttributes(request);
         Requests.copy(request, new RequestEncoder().wrap(sentRequest, 0)).requestId(session.send(request, attributes));
         RequestDecoder sent = new RequestDecoder().wrap(sentRequest, 0);
         RunLog.trace(history.getName(), sent);
+        if (sent.action() == Action.CANCEL) {
+            unansweredCancelIds.add(sent.requestId());
+        }
         recordMaxOrderDelay();
         history.getWriter().recordRequest(sessionNumber, sent, attributes, clock.getWallClockNs());
         history.getWriter().recordFlush(0, 0, clock.getWallClockNs());
@@ -80,6 +92,9 @@ final class RecordedSession implements SessionListener {
                     .session(sessionNumber);
         }
         RunLog.trace(history.getName(), report);
+        if (unansweredCancelIds.remove(report.requestId())) {
+            lastCancelAnswerNs = simulation.getNowNs();
+        }
         if (simulation.hasClockJumped()) {
             // A timestamp then no longer shows when its order was sequenced.
             history.getWriter().recordSendInterrupted(sessionNumber, clock.getWallClockNs());

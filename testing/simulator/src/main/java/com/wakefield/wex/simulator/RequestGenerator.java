@@ -79,9 +79,12 @@ public final class RequestGenerator {
 
     /** Creates a cancel that lowers the total quantity of {@code order} to {@code totalQuantity}. */
     RequestDecoder createCancel(RequestDecoder order, int totalQuantity) {
-        return finishRequest(startRequest(Action.CANCEL, order.symbol())
-                .firstOrderId(order.orderId())
-                .quantity(totalQuantity));
+        return createCancel(order.symbol(), order.orderId(), totalQuantity);
+    }
+
+    RequestDecoder createCancel(long symbol, long firstOrderId, int totalQuantity) {
+        return finishRequest(
+                startRequest(Action.CANCEL, symbol).firstOrderId(firstOrderId).quantity(totalQuantity));
     }
 
     RequestDecoder createMassCancel(long symbol) {

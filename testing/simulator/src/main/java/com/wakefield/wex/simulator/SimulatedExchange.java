@@ -30,6 +30,10 @@ public final class SimulatedExchange implements AutoCloseable {
     private static final Duration FEED_FAILOVER_TIMEOUT = Duration.ofSeconds(6);
 
     private static final Duration FEED_CATCH_UP_TIMEOUT = Duration.ofSeconds(1);
+
+    /** The limit of {@code CANCEL_WAIT}, whose own rule needs several sessions in one history. */
+    private static final Duration MAX_CANCEL_WAIT = Duration.ofSeconds(5);
+
     private static final long STALE_MARK_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(50);
     private static final long POLL_INTERVAL_NS = MILLISECONDS.toNanos(1);
 
@@ -101,7 +105,7 @@ public final class SimulatedExchange implements AutoCloseable {
     public void waitUntilRecovered() {
         processes.forEach(SupervisedProcess::start);
         waitForAll(cluster.getNodes(), ClusterNode::isReady, RECOVERY_TIMEOUT, "ready");
-        waitForAll(members, Member::isCaughtUp, RECOVERY_TIMEOUT, "answered and caught up");
+        waitForAnswers(members);
         waitForAll(subscribers, Subscriber::isConnected, RECOVERY_TIMEOUT, "connected");
     }
 
@@ -125,6 +129,12 @@ public final class SimulatedExchange implements AutoCloseable {
 
     /** Checks that trading, drop copies and feeds continue, although a node may have failed for good. */
     void verifyAvailability() {
+        for (Member trader : traders) {
+            cluster.getListings()
+                    .forEach(listing ->
+                            trader.send(trader.getGenerator().createCancel(Symbols.encode(listing.symbol()), 1, 0)));
+        }
+        waitForAnswers(traders);
         verifyOrdersAreAccepted();
         waitForAll(members, Member::isCaughtUp, RECOVERY_TIMEOUT, "answered and caught up");
         waitForAll(subscribers, Subscriber::isCaughtUp, FEED_FAILOVER_TIMEOUT, "showing the true books");
@@ -143,6 +153,18 @@ public final class SimulatedExchange implements AutoCloseable {
     private boolean hasWholeJournal(ClusterNode replica) {
         long savedPosition = cluster.getMonitor(replica.getConfig().partition()).getSavedPosition();
         return HistoryCheck.readJournal(replica, cluster.getParameters().logSizes(), entry -> {}) >= savedPosition;
+    }
+
+    /** Every partition must be reachable from now on. */
+    private void waitForAnswers(List<Member> waitingMembers) {
+        long cancelDeadlineNs = simulation.getNowNs() + MAX_CANCEL_WAIT.toNanos();
+        waitForAll(waitingMembers, Member::isCaughtUp, RECOVERY_TIMEOUT, "answered and caught up");
+        for (Member member : waitingMembers) {
+            if (member.getSessions().stream().anyMatch(session -> session.getLastCancelAnswerNs() > cancelDeadlineNs)) {
+                throw new AssertionError(
+                        "a cancel of " + member + " waited for over " + MAX_CANCEL_WAIT.toMillis() + " ms");
+            }
+        }
     }
 
     private void verifyOrdersAreAccepted() {

@@ -5,6 +5,7 @@ import static com.wakefield.wex.protocol.codec.ReportType.CANCELED;
 import static com.wakefield.wex.protocol.codec.ReportType.DUPLICATE;
 import static com.wakefield.wex.protocol.codec.ReportType.FILLED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.protocol.codec.RequestDecoder;
@@ -35,6 +36,14 @@ class ClientScenarioTest extends ScriptedScenario {
 
         assertThat(getReportTypes(trader, order)).containsExactly(ACCEPTED, FILLED, DUPLICATE);
         assertThat(getReportTypes(counterparty, secondOffer)).containsExactly(ACCEPTED);
+    }
+
+    @Test
+    void shouldFailARunInWhichACancelWaitsForOverFiveSeconds() {
+        blockLinks(gateways, List.of(trader));
+        simulation.schedule(Duration.ofMillis(5_100).toNanos(), simulation.getNetwork()::heal);
+
+        assertThatThrownBy(exchange::verifyAvailability).hasMessageContaining("waited for over 5000 ms");
     }
 
     @Test
