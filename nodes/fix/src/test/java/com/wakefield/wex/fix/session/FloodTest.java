@@ -12,10 +12,11 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
 import com.wakefield.wex.transport.node.Node;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -26,7 +27,7 @@ class FloodTest {
     private static final long MESSAGE_COST_NS = 30_000;
     private static final long SLOW_MESSAGE_COST_NS = 10 * MESSAGE_COST_NS;
     private static final int LIGHT_ORDER_COUNT = 40;
-    private static final int BACKLOG_TIMEOUT_MS = 2_000;
+    private static final int MAX_REPORT_DELAY_MS = 20;
 
     private final TestExchange exchange =
             new TestExchange(new LogSizes(8 << 20, 4 << 20), Map.of("snapshot_interval_bytes", "1000000000"));
@@ -129,11 +130,12 @@ class FloodTest {
         }
 
         // Only a new run starts the timer that resumes the primary, which may have a backlog left.
-        for (int timeMs = 0; timeMs < BACKLOG_TIMEOUT_MS; timeMs++) {
-            exchange.runForMs(1);
+        List<Map<Integer, String>> reports = new ArrayList<>();
+        for (int timeMs = 0; timeMs < MAX_REPORT_DELAY_MS; timeMs++) {
+            reports.addAll(member.readMessagesFor(1));
         }
-        assertThat(Stream.generate(() -> member.expectMessage("35=8").get(FIX44Tags.ExecType))
-                        .limit(LIGHT_ORDER_COUNT)
+        assertThat(reports.stream()
+                        .map(report -> report.get(FIX44Tags.ExecType))
                         .filter("0"::equals)
                         .count())
                 .as("accepted orders")

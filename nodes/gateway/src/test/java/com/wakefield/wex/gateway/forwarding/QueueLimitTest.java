@@ -110,10 +110,13 @@ class QueueLimitTest {
         assertThat(dropCopy.getReportTypes()).containsExactly(ACCEPTED, BUSY, ACCEPTED);
     }
 
+    /** With jitter, a deadline is early by the random part of a probe reply's delay, which is at most 100 µs. */
     @ParameterizedTest
-    @CsvSource({"0, ACCEPTED", "2000, BUSY"})
-    void shouldAddTheWaitsOfAllStages(int earlierQueuedUs, ReportType expectedType) {
-        removeLinkJitter();
+    @CsvSource({"0, ACCEPTED, 0", "2000, BUSY, 0", "0, ACCEPTED, 100", "2000, BUSY, 100"})
+    void shouldAddTheWaitsOfAllStages(int earlierQueuedUs, ReportType expectedType, int jitterUs) {
+        if (jitterUs == 0) {
+            removeLinkJitter();
+        }
         gateway.pause();
         primary.pause();
         long orderId = member.sendOrder(ACME, earlierQueuedUs);
@@ -124,7 +127,7 @@ class QueueLimitTest {
 
         ReportDecoder answer = member.waitForAnswer(orderId);
         assertThat(answer.reportType()).isEqualTo(expectedType);
-        assertThat(answer.queuedUs() - earlierQueuedUs).isBetween(3_500, 4_100);
+        assertThat(answer.queuedUs() - earlierQueuedUs).isBetween(3_500, 4_100 + jitterUs);
     }
 
     @Test

@@ -27,7 +27,7 @@ class ReleasedClientIT extends SystemTestBase {
     private static final Path FIXTURE = Path.of("src/test/resources/released-client");
 
     @ParameterizedTest
-    @ValueSource(strings = {"d7052dd", "c99d415"})
+    @ValueSource(strings = {"d91f78b", "fbfc45e", "d7052dd", "c99d415"})
     @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void shouldServeTheClientLibraryOfARelease(String commit) throws IOException {
         createCluster(TINY_CLUSTER + " --set max_sweep_orders=2");
