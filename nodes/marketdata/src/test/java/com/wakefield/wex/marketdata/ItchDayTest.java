@@ -20,6 +20,7 @@ import com.wakefield.wex.protocol.control.ControlInputs;
 import com.wakefield.wex.protocol.control.ReservedCommandIds;
 import com.wakefield.wex.protocol.history.History;
 import com.wakefield.wex.testsupport.SimulatedProcess;
+import com.wakefield.wex.transport.disk.DiskFile;
 import java.time.Instant;
 import java.time.LocalTime;
 import java.util.List;
@@ -197,6 +198,28 @@ class ItchDayTest {
         feed.runFor(500);
 
         assertThat(late.packets).last().asString().startsWith(expectedCause);
+    }
+
+    @Test
+    void shouldRebuildThePreviousDayIfItsLogIsDamaged() {
+        startDay(ProtocolVersion.CURRENT, END_OF_DAY);
+        feed.runFor(100);
+        AtomicBoolean isRebuildRequested = new AtomicBoolean();
+        startLaterDay(1)
+                .serveUnfinishedSession(
+                        UnfinishedSession.find(feed.getDisk("empty"), feed.cluster.day(), 0)
+                                .orElseThrow(),
+                        () -> isRebuildRequested.set(true));
+        try (DiskFile file = feed.getDisk(PUBLISHER).open("itch.log")) {
+            file.truncate(10);
+        }
+
+        for (int loginCount = 0; loginCount < 2; loginCount++) {
+            new SoupReader(feed, PUBLISHER, Service.ITCH, "Litch-1Password  270108P000%20d".formatted(1));
+            feed.runFor(500);
+        }
+
+        assertThat(isRebuildRequested).isTrue();
     }
 
     @Test

@@ -6,13 +6,17 @@ import com.wakefield.wex.client.itch.SessionRefusal;
 import com.wakefield.wex.config.cluster.ClusterDay;
 import com.wakefield.wex.transport.Worker;
 import com.wakefield.wex.transport.disk.Disk;
+import java.nio.file.NoSuchFileException;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the stored session of an earlier day that answers a login, also for a name that a restore has voided. */
@@ -24,6 +28,8 @@ final class EarlierSessions {
 
     /** The ended sessions come first, and so have precedence over a rebuild of the same day. */
     private final List<StoredDay> days = new ArrayList<>();
+
+    private final Set<StoredDay> damagedDays = new HashSet<>();
 
     /** {@code source} returns null while the session is being completed. */
     private record StoredDay(
@@ -60,7 +66,7 @@ final class EarlierSessions {
     /** Returns null unless {@code name} is of a stored day. A known name has precedence, since dates can repeat. */
     SoupServer.@Nullable CursorFactory findCursorFactory(String name) {
         days.removeIf(day -> day.isAbandoned().getAsBoolean());
-        return days.stream()
+        return streamUsableDays()
                 .filter(day -> day.endedSession()
                         .filter(session -> session.hasName(name))
                         .isPresent())
@@ -79,8 +85,19 @@ final class EarlierSessions {
                 .map(day -> ClusterDay.parseDate(day.tradingDay()));
     }
 
-    private Optional<StoredDay> findLastDayOfDate(String name) {
+    /** A damaged copy still serves its intact blocks, unless there is another source of its day. */
+    private Stream<StoredDay> streamUsableDays() {
         return days.stream()
+                .filter(day -> !damagedDays.contains(day)
+                        || days.stream()
+                                .noneMatch(other -> !damagedDays.contains(other)
+                                        && other.format()
+                                                .day()
+                                                .equals(day.format().day())));
+    }
+
+    private Optional<StoredDay> findLastDayOfDate(String name) {
+        return streamUsableDays()
                 .filter(day -> SessionNames.hasDate(name, day.format()))
                 .sorted(Comparator.comparingInt(day -> -day.format().day().dayCounter()))
                 .findFirst();
@@ -112,7 +129,15 @@ final class EarlierSessions {
 
         @Override
         public @Nullable PacketCursor tryOpenCursor(long requestedSequence) {
-            return session == null ? null : session.tryOpenCursor(worker, requestedSequence, () -> days.remove(day));
+            return session == null ? null : session.tryOpenCursor(worker, requestedSequence, this::onReadFailure);
+        }
+
+        private void onReadFailure(RuntimeException failure) {
+            if (failure.getCause() instanceof NoSuchFileException) {
+                days.remove(day);
+            } else {
+                damagedDays.add(day);
+            }
         }
 
         @Override

@@ -9,9 +9,9 @@ import java.io.DataInput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -87,13 +87,13 @@ record EndedSession(
     }
 
     /**
-     * Returns null if {@code requestedSequence} is past the end. {@code worker} reads the file, and {@code onDeleted}
-     * runs on the event loop if that no longer exists.
+     * Returns null if {@code requestedSequence} is past the end. {@code worker} reads the file, and {@code onFailure}
+     * runs on the event loop if that fails.
      */
     @Nullable
-    PacketCursor tryOpenCursor(Worker worker, long requestedSequence, Runnable onDeleted) {
+    PacketCursor tryOpenCursor(Worker worker, long requestedSequence, Consumer<RuntimeException> onFailure) {
         long sequence = requestedSequence == 0 ? end.nextSequence() : requestedSequence;
-        return sequence > end.nextSequence() ? null : new Cursor(worker, sequence, onDeleted);
+        return sequence > end.nextSequence() ? null : new Cursor(worker, sequence, onFailure);
     }
 
     private static EndedSession read(Disk disk, DataInput input) throws IOException {
@@ -114,7 +114,7 @@ record EndedSession(
     private final class Cursor implements PacketCursor {
         private final Worker worker;
         private final long firstSequence;
-        private final Runnable onDeleted;
+        private final Consumer<RuntimeException> onFailure;
         private ItchFileReader.Chunk chunk;
         private ByteBuffer loadedPackets = NO_PACKETS;
         private boolean isLoading;
@@ -124,9 +124,9 @@ record EndedSession(
         private @Nullable ItchFile file;
         private @Nullable ItchFileReader fileReader;
 
-        Cursor(Worker worker, long firstSequence, Runnable onDeleted) {
+        Cursor(Worker worker, long firstSequence, Consumer<RuntimeException> onFailure) {
             this.worker = worker;
-            this.onDeleted = onDeleted;
+            this.onFailure = onFailure;
             this.firstSequence = firstSequence;
             this.chunk = new ItchFileReader.Chunk(NO_PACKETS, 0, firstSequence);
         }
@@ -172,9 +172,8 @@ record EndedSession(
 
         private void onLoadFailure(RuntimeException failure) {
             hasFailed = true;
-            if (failure.getCause() instanceof NoSuchFileException) {
-                onDeleted.run();
-            }
+            LOG.warn("cannot read the ITCH session {} in {}: {}", name, disk, failure.getMessage());
+            onFailure.accept(failure);
         }
 
         private ItchFileReader.Chunk loadChunk(ItchFileReader.Chunk previous) {

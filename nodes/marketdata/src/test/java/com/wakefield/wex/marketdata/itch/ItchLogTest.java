@@ -138,7 +138,7 @@ class ItchLogTest implements ItchFeed.StorageListener {
         }
 
         PacketCursor cursor = new EndedSession(earlierDisk, FORMAT, "270108P000", end, false, Map.of())
-                .tryOpenCursor(log.getReadWorker(), 700, () -> {});
+                .tryOpenCursor(log.getReadWorker(), 700, failure -> {});
 
         assertThat(readPackets(cursor, 700, 100)).isEqualTo(end.nextSequence());
         assertThat(disk.getUsedBytes()).isLessThan(earlierDisk.getUsedBytes() / 2);
