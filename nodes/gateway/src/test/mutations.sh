@@ -150,7 +150,7 @@ define_mutation record-no-segment-at-a-failover StreamHistories \
 test=gateway.routing.SourceChangeTest#shouldDeliverAFillThatTheOldSourceHasNotSent \
   define_mutation start-a-new-source-at-its-end ReportRouter \
   '.position(livePosition)' '.position(Long.MAX_VALUE)'
-test=gateway.routing.SourceChangeTest#shouldDeliverAFillThatTheNewSourceNoLongerCaches \
+test=gateway.routing.SourceChangeTest#shouldDeliverAFillThatLeftTheCacheBeforeTheChange \
   define_mutation assume-that-all-frames-are-cached LiveFrameCache \
   'return position >= cachedPosition;' 'return true;'
 test=gateway.session.ResumeAfterRestoreTest#shouldPassOnNoReportOfAnotherHistoryBeforeTheSetHalts \

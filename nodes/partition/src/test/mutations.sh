@@ -80,7 +80,7 @@ test=gateway.forwarding.OverloadDelayTest#shouldReleaseHeldOrdersFasterThanNewOn
   'release(1);' ''
 
 # Queues that a replica states
-test=gateway.forwarding.OverloadDelayTest#shouldAcceptTheNormalLoadAfterThePrimaryChangesInAnOverload \
+test=gateway.forwarding.OverloadDelayTest#shouldOpenTheWindowAlthoughTheSourcesLastOrderAsAPrimaryWasLate \
   define_mutation state-a-former-primarys-socket-wait InputReceiver \
   'replica.canAppend(epoch) ? BacklogMonitor' 'true ? BacklogMonitor'
 

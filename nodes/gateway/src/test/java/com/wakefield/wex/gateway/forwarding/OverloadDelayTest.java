@@ -348,6 +348,20 @@ class OverloadDelayTest {
         assertThat(countRefused(sendOrders(0.5, 50))).isZero();
     }
 
+    /** The last order that the former primary has read waited behind 20 ms of work, and none follows it. */
+    @Test
+    void shouldOpenTheWindowAlthoughTheSourcesLastOrderAsAPrimaryWasLate() {
+        limitCapacity(Bottleneck.SEQUENCER);
+        NodeConfig formerPrimary = exchange.getPrimary(0);
+        SimulatedProcess process = exchange.getProcess(formerPrimary);
+        process.execute(() -> process.chargeCpuTime(MILLISECONDS.toNanos(20)));
+        members.get(0).sendOrder();
+        assertThat(countRefused(members.get(0).takeAnswers())).isOne();
+        deposePrimary(formerPrimary, RoleChange.HANDOVER);
+
+        checkNormalLoadWithReportsFrom(formerPrimary);
+    }
+
     /** The failure of the other backup makes the former primary the source of the reports. */
     @ParameterizedTest
     @EnumSource
@@ -362,6 +376,11 @@ class OverloadDelayTest {
         if (change == RoleChange.CRASH) {
             exchange.start(formerPrimary);
         }
+
+        checkNormalLoadWithReportsFrom(formerPrimary);
+    }
+
+    private void checkNormalLoadWithReportsFrom(NodeConfig formerPrimary) {
         exchange.waitUntil(() -> exchange.getBackups(0).contains(formerPrimary));
         exchange.runForMs(1_000);
         exchange.getBackups(0).stream()

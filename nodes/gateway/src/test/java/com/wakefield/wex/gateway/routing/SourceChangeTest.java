@@ -12,9 +12,11 @@ import com.wakefield.wex.gateway.PlainMember;
 import com.wakefield.wex.gateway.TestExchange;
 import com.wakefield.wex.gateway.TestMember;
 import com.wakefield.wex.gateway.TimedMember;
+import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.protocol.codec.Side;
 import com.wakefield.wex.replication.segment.LogSizes;
 import com.wakefield.wex.testsupport.RecordedMetrics;
+import com.wakefield.wex.testsupport.SimulatedProcess;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.Test;
 /** A gateway that changes its source of reports loses none, and does no work for idle sessions. */
 class SourceChangeTest {
     private static final int SESSION_COUNT = 300;
+    private static final int CACHE_OVERFLOW_REPORT_COUNT = 60_000;
 
     @AutoClose
     private final TestExchange exchange = new TestExchange(
@@ -62,6 +65,39 @@ class SourceChangeTest {
     @Test
     void shouldDeliverAFillThatTheNewSourceNoLongerCaches() {
         checkFillIsDelivered(50_000);
+    }
+
+    /** The gateway is paused, so it cannot change its source before the fill has left every cache. */
+    @Test
+    void shouldDeliverAFillThatLeftTheCacheBeforeTheChange() {
+        TestMember maker = exchange.logIn(1, 0);
+        TestMember taker = exchange.logIn(2, 1);
+        maker.enter(1, ACME, Side.SELL, 100);
+        exchange.waitForAnswers(maker);
+        for (int orderId = 1; orderId <= CACHE_OVERFLOW_REPORT_COUNT; orderId++) {
+            taker.enter(orderId, ACME, Side.SELL, 1);
+            if (orderId % 1_000 == 0) {
+                exchange.waitForAnswers(taker);
+            }
+        }
+        double changeCount = getSourceChangeCount();
+        exchange.getLink(source, exchange.getGateway(0)).setBlocked(true);
+        List<SimulatedProcess> pausedProcesses =
+                List.of(maker.getProcess(), exchange.getProcess(exchange.getGateway(0)));
+        pausedProcesses.forEach(SimulatedProcess::pause);
+
+        taker.enter(CACHE_OVERFLOW_REPORT_COUNT + 1, ACME, Side.BUY, 100);
+        taker.getSession().massCancel(ACME);
+        exchange.waitForAnswers(taker);
+        assertThat(taker.getReportTypes())
+                .filteredOn(ReportType.CANCELED::equals)
+                .hasSize(CACHE_OVERFLOW_REPORT_COUNT);
+        pausedProcesses.forEach(SimulatedProcess::resume);
+        exchange.runForMs(700);
+
+        assertThat(getSourceChangeCount()).isGreaterThan(changeCount);
+        assertThat(maker.getDisconnectCount()).isZero();
+        assertThat(maker.getReportTypes()).isEqualTo(List.of(ACCEPTED, FILLED));
     }
 
     private void checkFillIsDelivered(int laterReportCount) {
