@@ -10,6 +10,8 @@ Status: fixed.
 
 **Fix.** The export no longer reads that file. The matcher records each symbol's reference price at the close, so the rows depend only on the day's journal, also if the file was deleted or the first export failed.
 
+Testing that fix showed two remainders, which are fixed too: a symbol that was listed after the close got a row, and a second close without new trades kept the first one's file although a price had changed.
+
 **Test.** `OfficialPricesTest`, `ClosingFilesIT`, `TradingStatusTest.shouldKeepTheReferencePriceOfTheCloseUntilTheNextClose`.
 
 **Cost.** 4 bytes per book. For a market that an earlier release closed, the current prices count.

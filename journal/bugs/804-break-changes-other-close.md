@@ -12,4 +12,4 @@ Status: fixed.
 
 **Test.** `OfficialPricesTest`, `ClosingFilesIT`.
 
-**Cost.** A symbol that is listed after the close still gains a row.
+**Cost.** See that bug.

@@ -45,7 +45,7 @@ public final class OrderBook {
 
     public boolean isDelisted;
 
-    /** What {@link #getOfficialReferencePrice} has been since the market last closed, or -1 before that. */
+    /** The reference price at the market's last close, 0 if the symbol was delisted then, or -1 if none is recorded. */
     public int referencePriceAtClose = -1;
 
     /** The trade count when the reference price was set. That price applies until the next trade. */
@@ -137,18 +137,6 @@ public final class OrderBook {
     }
 
     /** Returns whether the symbol stays closed and refuses orders, whatever the status of the market. */
-    /**
-     * Returns the day's official close if the symbol has no trade, or 0 if it is not listed. A reference price or a
-     * delisting that follows the close is for the next day.
-     */
-    public int getOfficialReferencePrice() {
-        return referencePriceAtClose >= 0 ? referencePriceAtClose : getListedReferencePrice();
-    }
-
-    int getListedReferencePrice() {
-        return isDelisted ? 0 : referencePrice;
-    }
-
     public boolean isDelisted() {
         return isDelisted;
     }

@@ -38,7 +38,7 @@ public final class StatusControl {
             MarketStatus previousStatus = state.getMarketStatus();
             for (OrderBook book : state.books) {
                 if (state.rules.recordsClosingPrices()) {
-                    book.referencePriceAtClose = book.getListedReferencePrice();
+                    book.referencePriceAtClose = book.isDelisted ? 0 : book.getReferencePrice();
                 }
                 auctions.scheduleClose(book, !state.isSuspended(book));
             }

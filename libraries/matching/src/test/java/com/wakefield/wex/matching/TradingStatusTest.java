@@ -33,13 +33,13 @@ class TradingStatusTest extends EngineFixture {
         sendInput(ControlInputs.encodeMarketHours(false));
 
         assertThat(engine.getBooks())
-                .extracting(OrderBook::getOfficialReferencePrice)
+                .extracting(book -> book.referencePriceAtClose)
                 .containsExactly(100, 200);
 
         sendInput(ControlInputs.encodeMarketHours(true));
         sendInput(ControlInputs.encodeMarketHours(false));
         assertThat(engine.getBooks())
-                .extracting(OrderBook::getOfficialReferencePrice)
+                .extracting(book -> book.referencePriceAtClose)
                 .containsExactly(50, 0);
     }
 

@@ -357,7 +357,7 @@ final class CommandService {
                     book.getTradeCount(),
                     book.getReferencePrice(),
                     book.getLastOrReferencePrice(),
-                    book.getOfficialReferencePrice(),
+                    book.referencePriceAtClose,
                     book.getCollarBasisPoints(),
                     book.getLuldTier(),
                     book.shortSales.isInEffect(),

@@ -148,7 +148,8 @@ public final class MarketOperations {
      *
      * @param halted its own halt, whatever the state of the market
      * @param lastOrReferencePrice that of its last trade, unless the reference price was set later
-     * @param officialReferencePrice the reference price at the close, or 0 if the symbol was delisted then
+     * @param referencePriceAtClose 0 if the symbol was delisted at the last close, and -1 if no close is recorded for
+     *     it
      */
     public record SymbolStatus(
             long symbol,
@@ -160,7 +161,7 @@ public final class MarketOperations {
             long tradeCount,
             int referencePrice,
             int lastOrReferencePrice,
-            int officialReferencePrice,
+            int referencePriceAtClose,
             int collarBasisPoints,
             int luldTier,
             boolean restrictsShortSales,

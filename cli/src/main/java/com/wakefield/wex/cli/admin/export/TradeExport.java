@@ -8,6 +8,7 @@ import com.wakefield.wex.config.text.AtomicFile;
 import com.wakefield.wex.config.text.LockFile;
 import com.wakefield.wex.config.text.TextFiles;
 import com.wakefield.wex.partition.MarketOperations.PartitionStatus;
+import com.wakefield.wex.partition.MarketOperations.SymbolStatus;
 import com.wakefield.wex.transport.Credentials;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;
@@ -65,8 +66,11 @@ public final class TradeExport {
                 .sum();
         long exportedRecoverySum = Files.exists(recoveriesFile) ? TextFiles.readNumber(recoveriesFile) : 0;
         Path pricesFile = directory.resolve("prices.csv");
+        List<SymbolStatus> symbols = statusesByPrimary.values().stream()
+                .flatMap(status -> OfficialPrices.selectDaysSymbols(status.symbols()))
+                .toList();
         if (Files.exists(file)
-                && Files.exists(pricesFile)
+                && OfficialPrices.hasUntradedCloses(pricesFile, symbols)
                 && Files.exists(countFile)
                 && exportedRecoverySum == recoverySum
                 && TextFiles.readNumber(countFile) == tradeCount) {
@@ -88,11 +92,7 @@ public final class TradeExport {
         } finally {
             IoUtil.delete(partsDirectory.toFile(), true);
         }
-        prices.writeFile(
-                pricesFile,
-                statusesByPrimary.values().stream()
-                        .flatMap(status -> status.symbols().stream())
-                        .toList());
+        prices.writeFile(pricesFile, symbols);
         if (recoverySum != exportedRecoverySum) {
             TextFiles.write(recoveriesFile, recoverySum + "\n");
         }

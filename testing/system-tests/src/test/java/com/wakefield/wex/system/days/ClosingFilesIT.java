@@ -20,9 +20,14 @@ class ClosingFilesIT extends SystemTestBase {
         List<String> symbols = loadClusterConfig().listSymbols();
         runWex("admin set-reference-price --dir D " + symbols.get(0) + " 1.23");
         runWex("admin delist-symbol --dir D " + symbols.get(1));
+        runWex("admin list-symbol --dir D LATER 5.00");
 
         runWex("admin close --dir D");
 
         assertThat(file).hasContent(expectedText);
+
+        runWex("admin open --dir D");
+        runWex("admin close --dir D");
+        assertThat(Files.readAllLines(file)).contains(symbols.get(0) + ",,,,1.23,0,0", "LATER,,,,5.00,0,0");
     }
 }
