@@ -32,3 +32,8 @@ have promised to cancel in the second. So they cancel in the first, unless they 
 
 **Reopened.** A client of an earlier release cannot read which partitions have confirmed, so for it the reported case returned. A gateway again forwards such a login after its connection has closed, unless another client is connected by then.
 It keeps the login only in memory, so `EarlierClientTest.shouldApplyTheGracePeriodOfALoginThatClosedInAnOutageAtAGatewayThatThenFailed` is expected to fail. Logins of version 4 or later are not affected.
+
+**Attempt.** A prototype withheld `LoginAccepted` from such a login with a grace period until every partition had confirmed it, so that it was never told of a setting that did not apply.
+In the simulator, a program that lost its gateway while one partition was down then could not log in for the whole outage, with its setting unchanged, and so could not cancel in the healthy partition.
+The reported case never got past its second login, which the third release accepted. A gateway cannot limit this to logins that change the setting: only the partition that is down knows its own.
+Nor would it cover a login that turns the setting off. So it was not kept.

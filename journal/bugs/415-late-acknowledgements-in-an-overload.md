@@ -22,6 +22,17 @@ Three changes were tried for the saturated gateway, in the simulator at 2 and 3 
 | `SessionCredit` keeps the mean wait at 0.6 ms, not the lowest at 1 ms; the third 100 ms | 2.7 to 3.7, with 104 instead of 79 to 109 thousand accepted | Pauses raise the mean too, so a credit might never end on a noisy machine. That was not measured |
 | The same, for only the wait before the reading iteration | 5.9 to 9.0 | The long iteration is the delay |
 
-**Direction.** The second of those, with a credit that ends when the gateway has idle time. For the start, let the primary admit by its matcher's measured speed. A lower limit would refuse the backlog of every pause.
+A later attempt gave the gateway's socket a lower limit. These are the added delay in ms and the thousands accepted, at twice the capacity:
+
+| Limit in the socket | First 100 ms | Third 100 ms |
+|---|---|---|
+| 5 ms, as kept | 7.6, 72 | 6.8, 103 |
+| 2 ms while the session has a credit | 7.6, 66 | 5.1, 87 |
+| 1 ms while it has a credit | 7.7, 49 | 7.2, 48 |
+| 1.5 ms always | 4.6, 54 | 4.2, 50 |
+
+Only the last meets the bound. It halves the throughput of an overload, so none was kept.
+
+**Direction.** The credit by the mean wait, with a credit that ends when the gateway has idle time. For the start, let the primary admit by its matcher's measured speed. A lower limit would refuse the backlog of every pause.
 
 **Test.** `OverloadDelayTest.shouldAcknowledgeAcceptedOrdersAtMostTheQueueLimitLater` and `shouldAcknowledgeAtMostTheQueueLimitLaterAtTheStartOfASteepOverload` are expected failures.
