@@ -43,6 +43,16 @@ Both rules need a client of protocol version 4, so they took from older programs
 | Always answer `UNAVAILABLE` instead of `BUSY` | True and prompt, but such a program never sees a busy reply again, and the released example does not retry the other |
 | Hold each `BUSY` until its mark is saved | True, but late in every overload and impossible in an outage |
 | Withhold `LoginAccepted` until all partitions have confirmed | True, but one partition's outage then blocks the session's cancels in all others |
-| Forward marks and closed logins from the gateway's memory (chosen) | Right unless that gateway fails or is cut off first. There is no file and no copy at a peer, whose ordering caused the earlier bugs |
+| Forward marks and closed logins from the gateway's memory | Right unless that gateway fails or is cut off first. There is no file and no copy at a peer, whose ordering caused the earlier bugs |
 
-The first three trade a rare wrong answer for a loss in every overload or outage, so bugs 14, 62 and 122 stay open for those clients. A closed login has no effect while another client is connected, so it cannot end a live successor.
+The last was chosen first, and still applies to closed logins, so [bug 122](bugs/122-login-setting-misses-partition.md) is open for those clients. A closed login has no effect while another client is connected, so it cannot end a live successor.
+
+For refusals, the first two are now combined: a `BUSY` waits for its mark, and becomes `UNAVAILABLE` after 30 ms or in an outage. Bug 14's prototype had made that look useless in an overload.
+But the window has since kept the partition's queue short, and a mark bypasses it. One mark per session is in flight, and a gateway sends them at most once a millisecond. This is a simulated matcher at twice its capacity, with 200,000 orders:
+
+| Sessions | Accepted, with `highestSentOrderId` | Without it | `UNAVAILABLE` |
+|---|---|---|---|
+| 4 | 116,477 | 115,972 | 0 |
+| 50 | 113,882 | 111,564 | 0 |
+
+It was not timed on real processes. Such a `BUSY` comes one or two saves later, and a program that retries only after `BUSY` gives up in an outage.
