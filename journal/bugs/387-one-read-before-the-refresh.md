@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** The node looked for a pause only between iterations. One that began before an iteration's poll, or between two of its reads, was followed by reads under the old configuration.
 
-**Fix.** It also looks before it handles each ready socket. A pause in the few instructions between that check and the read itself is still noticed only afterwards.
+**Fix.** It also looks before it handles each ready socket. A pause between that check and the read was still noticed too late, so it now looks again after each read of frames, before it handles them.
 
-**Test.** `NioNetworkTest.shouldNotReadASocketThatTheDispatchListenerHasClosed` covers the mechanism. No test can time a signal within an iteration.
+**Test.** `NioNetworkTest.shouldNotReadASocketThatTheDispatchListenerHasClosed` and `SystemPlatformTest.shouldDeliverNoFrameOfAConnectionThatTheDispatchListenerClosesAfterItsRead` cover the mechanism. No test can time a signal within an iteration.
 
-**Cost.** One more clock read per iteration and per ready socket, in gateways, publishers and relays.
+**Cost.** One more clock read per iteration, per ready socket and per read, in gateways, publishers and relays.

@@ -79,4 +79,7 @@ public interface Network {
 
     /** Makes the current or next {@link #poll} return without waiting. Any thread may call this. */
     void wakeUp();
+
+    /** Call this between reading a socket and handling that input. Any socket may be closed afterwards. */
+    default void onInputRead() {}
 }

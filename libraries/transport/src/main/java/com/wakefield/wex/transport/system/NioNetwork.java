@@ -203,6 +203,11 @@ final class NioNetwork implements Network {
         }
     }
 
+    @Override
+    public void onInputRead() {
+        dispatchListener.run();
+    }
+
     private void dispatchKey(SelectionKey key) {
         dispatchListener.run();
         ((Runnable) key.attachment()).run();

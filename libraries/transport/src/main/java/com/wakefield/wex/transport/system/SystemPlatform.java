@@ -44,7 +44,10 @@ public final class SystemPlatform implements Platform {
         network = networkDecorator.apply(nioNetwork);
     }
 
-    /** Runs {@code listener} on the loop's thread before each ready socket is handled. It may close any socket. */
+    /**
+     * Runs {@code listener} on the loop's thread before each ready socket is handled, and again after each read of
+     * frames. It may close any socket.
+     */
     public void setDispatchListener(Runnable listener) {
         nioNetwork.setDispatchListener(listener);
     }

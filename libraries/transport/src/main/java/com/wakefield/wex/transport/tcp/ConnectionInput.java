@@ -122,6 +122,7 @@ public final class ConnectionInput {
         stepLength = 0;
         hasFilledBuffer = filledBuffer;
         arrivalEstimator.onRead(length, filledBuffer);
+        loop.getNetwork().onInputRead();
     }
 
     void dispatchFrame(Frame frame) {

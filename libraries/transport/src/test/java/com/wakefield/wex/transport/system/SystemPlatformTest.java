@@ -37,7 +37,8 @@ class SystemPlatformTest {
             Duration.ofSeconds(1).toNanos(),
             Duration.ofSeconds(60).toNanos());
 
-    private final EventLoop loop = new EventLoop(new SystemPlatform());
+    private final SystemPlatform platform = new SystemPlatform();
+    private final EventLoop loop = new EventLoop(platform);
     private final Network.Listener listener = loop.listen(new Endpoint("127.0.0.1", 0), OPTIONS, new EchoServer());
     private final Client client = new Client();
 
@@ -84,6 +85,24 @@ class SystemPlatformTest {
         loop.runUntil(() -> client.payloads.size() == bytes.length || connection.isClosed(), 0);
 
         assertThat(client.payloads.toByteArray()).isEqualTo(bytes);
+    }
+
+    /** The read ends a pause that began after the listener's previous run. */
+    @Test
+    void shouldDeliverNoFrameOfAConnectionThatTheDispatchListenerClosesAfterItsRead() {
+        Connection connection = loop.connect(listener.getEndpoint(), OPTIONS, CREDENTIALS, client);
+        loop.runUntil(connection::isOpen, 0);
+        long previousReadNs = connection.getReadStartNs();
+        platform.setDispatchListener(() -> {
+            if (connection.getReadStartNs() != previousReadNs) {
+                connection.close();
+            }
+        });
+
+        connection.append(new ChallengeEncoder(), new UnsafeBuffer(new byte[1]), 0, 1);
+        loop.runUntil(() -> client.payloads.size() > 0 || connection.isClosed(), 0);
+
+        assertThat(client.payloads.size()).isZero();
     }
 
     @Test
