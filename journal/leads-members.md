@@ -13,6 +13,7 @@ Those that proved true are bugs 1160 and up.
 | A simulated, saturated gateway sequences orders over 5 ms late | Mostly the simulator's own artifact, and the rest [bug 1011](bugs/1011-wait-before-a-links-write-not-counted.md), whose file compares real write times |
 | The late orders of bugs 359, 402 and 494 have another cause than the fixed ones | Their runs' files are gone. Each bug's file has checked runs with about 160 pauses and no late order. Two more uncounted waits, bugs 1168 and 1169, cannot take an order past its deadline |
 | A newer backup's lower numbers in a new directory make a member skip reports | A position in the higher range lies beyond the stream's end, so it is rejected or, with its history, voided. See [bug 1061](bugs/1061-newer-backup-lowers-numbers.md) |
+| With 1,200 sessions at half the surge, the partition falls behind and stays so | One [later run](edge-tail.md#many-sessions) of that load had 0.05% `BUSY` instead of 9.8%, and did not fall behind. The first run's cause was not traced |
 
 ## Cancels that waited 7 s
 
