@@ -15,4 +15,4 @@ Dating every batch by its stated write time would count the network's jitter as 
 
 **Test.** `DeadlineTest.shouldCountTheGatewaysWorkForABatchBehindAFullSocket`. `shouldCountTheGatewaysWorkForACompressedBatchBehindAFullSocket` is expected to fail.
 
-**Cost.** A few instructions per batch.
+**Cost.** One more pass over a queue of usually one entry per write. Alternated runs on an overloaded host, together with the later change for bug 387, could not resolve it: 2 and 22% `BUSY` without both, and 14 and 16% with them.
