@@ -147,3 +147,8 @@ No size met the brief, so the least number of machines is unknown. More subscrib
 With half the surge and 600 sessions on four gateways it refused more, 18% against 10% in one pair, in which its worst gateway lost twice as many cores. The quiet comparison above could not be repeated, because no quiet machines came.
 
 The check of one run takes 6 to 9 minutes, of which the slowest journal's digest takes about 4.
+
+## Catch-up after the fixes
+
+The question: with 250,000 subscribers, is any catch-up late without a fault, or when one relay is killed, frozen or loses power, and why?
+One machine holds a twentieth of them, and has neither the tunnels' losses nor 10,400 simultaneous failovers. The cluster is that of the release's runs.
