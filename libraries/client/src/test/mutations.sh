@@ -42,8 +42,8 @@ test=gateway.ClientLibraryTest#shouldNotCancelLaterOrdersWhenTheLibraryResendsAM
 
 # Market data
 define_mutation never-resubscribe FeedClient \
-  'subscriptions.values().forEach(FeedClient.this::requestImage);' \
-  'subscriptions.values().stream().filter(each -> !each.hasImage).forEach(FeedClient.this::requestImage);'
+  '.forEach(FeedClient.this::requestImage);' \
+  '.filter(each -> !each.hasImage).forEach(FeedClient.this::requestImage);'
 test=marketdata.StaleMarkTest#shouldNotReturnToALaggingParent \
   define_mutation return-to-a-lagging-parent FeedConnector \
   'serverLagNs + roundTripNs < MoveSchedule.RECOVERY_LAG_NS' 'true'

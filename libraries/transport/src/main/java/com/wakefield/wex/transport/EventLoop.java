@@ -115,6 +115,11 @@ public final class EventLoop implements AutoCloseable {
         pauseDetectionCondition = mayReceiveOrders;
     }
 
+    /** Returns the latest time at which every socket that had input has since been reported as readable. */
+    public long getCompletePollNs() {
+        return completePollNs;
+    }
+
     /** Returns when this iteration's poll ended. Input that has arrived since then may be unread. */
     public long getWorkStartNs() {
         return workStartNs;

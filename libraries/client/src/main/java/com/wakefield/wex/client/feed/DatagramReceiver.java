@@ -45,6 +45,9 @@ final class DatagramReceiver {
     /** Datagrams are given up if no loss can be repaired for this long, as when only the long ones are dropped. */
     private static final long REPAIR_TIMEOUT_NS = SECONDS.toNanos(2);
 
+    /** At this rate, a heartbeat and the three requests after it all fail once in 20,000 times. */
+    private static final double TOLERATED_LOSS_RATE = 0.05;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     /** Shared, so that it stays in the CPU cache when a thread has many clients. */
@@ -54,6 +57,9 @@ final class DatagramReceiver {
     interface Handler {
         /** Precedes the messages of each accepted datagram. */
         void onDatagram(boolean followsLoss);
+
+        /** So many of the recent datagrams are missing that loss could explain a silence. */
+        void onFrequentLoss();
 
         /** The server has answered a request for a reply. */
         void onReply();
@@ -199,6 +205,10 @@ final class DatagramReceiver {
         receivedMask = (distance < Long.SIZE ? receivedMask << distance : 0) | 1;
         highestSequence = sequence;
         endSilence();
+        int recentCount = (int) Math.min(Long.SIZE, sequence);
+        if (distance > 1 && recentCount - Long.bitCount(receivedMask) > TOLERATED_LOSS_RATE * recentCount) {
+            handler.onFrequentLoss();
+        }
         handler.onDatagram(distance > 1);
         while (!closed && scratch.input.hasNextFrame()) {
             Frame frame = scratch.input.readFrame();

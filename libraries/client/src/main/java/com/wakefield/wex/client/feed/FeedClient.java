@@ -23,6 +23,7 @@ import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.Endpoint;
 import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -474,7 +475,10 @@ public final class FeedClient implements AutoCloseable {
             if (directoryDownload != null) {
                 directoryDownload.restartDownload(connection);
             }
-            subscriptions.values().forEach(FeedClient.this::requestImage);
+            // A slow reader continues its interrupted pass, instead of first reading the books that it has just read.
+            subscriptions.values().stream()
+                    .sorted(Comparator.comparingLong(subscription -> subscription.book.getExpiryNs()))
+                    .forEach(FeedClient.this::requestImage);
             if (subscribedToAll) {
                 sendSubscribe(Symbols.ALL, 0);
             }
@@ -493,11 +497,13 @@ public final class FeedClient implements AutoCloseable {
 
         @Override
         public void onDatagram(boolean followsLoss) {
-            if (followsLoss) {
-                hasUnrepairedLoss = true;
-                retransmissionTimeout.onDatagramLoss(loop.getNowNs());
-            }
+            hasUnrepairedLoss |= followsLoss;
             connector.onDatagram();
+        }
+
+        @Override
+        public void onFrequentLoss() {
+            retransmissionTimeout.onDatagramLoss(loop.getNowNs());
         }
 
         @Override

@@ -40,11 +40,10 @@ public final class FeedConnector implements AutoCloseable {
     private static final long MIN_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(1);
 
     /**
-     * Silence must last this many more event loop iterations, enough to read every ready socket of a process at about
-     * 1,000 each. An overloaded loop would otherwise take its own backlog for silence, and add reconnections to its
-     * load.
+     * A timeout counts as silence once the event loop has read every socket this much later. An overloaded or paused
+     * loop would otherwise take its own backlog for silence, and add reconnections to its load.
      */
-    private static final int SILENCE_CONFIRMATION_COUNT = 20;
+    private static final long SILENCE_CONFIRMATION_NS = MILLISECONDS.toNanos(20);
 
     /** Leaves enough of the catch-up limit to fail over from a server that has lengthened the interval. */
     private static final long MAX_SILENCE_EXTENSION_NS = MILLISECONDS.toNanos(250);
@@ -120,7 +119,9 @@ public final class FeedConnector implements AutoCloseable {
     /** The servers that the present move has yet to try, if its attempts fail. */
     private int untriedServerCount;
 
-    private int overdueCheckCount;
+    /** The time up to which all input must have been read to confirm the present timeout, if there is one. */
+    private long silenceConfirmationNs = Long.MAX_VALUE;
+
     private long silenceExtensionNs;
     private boolean readEnabled = true;
     private boolean ready;
@@ -361,9 +362,12 @@ public final class FeedConnector implements AutoCloseable {
                 + timeoutNs
                 + silenceExtensionNs
                 - loop.getNowNs();
-        overdueCheckCount = remainingNs > 0 ? 0 : overdueCheckCount + 1;
-        boolean silent = overdueCheckCount > SILENCE_CONFIRMATION_COUNT;
-        silenceTimer.schedule(silent ? HEARTBEAT_POLL_INTERVAL_NS : Math.max(remainingNs, MIN_CHECK_INTERVAL_NS));
+        silenceConfirmationNs = remainingNs > 0
+                ? Long.MAX_VALUE
+                : Math.min(silenceConfirmationNs, loop.getNowNs() + SILENCE_CONFIRMATION_NS);
+        boolean silent = loop.getCompletePollNs() >= silenceConfirmationNs;
+        long delayNs = remainingNs > 0 ? remainingNs : silenceConfirmationNs - loop.getNowNs();
+        silenceTimer.schedule(silent ? HEARTBEAT_POLL_INTERVAL_NS : Math.max(delayNs, MIN_CHECK_INTERVAL_NS));
         if (silent != active.silent) {
             active.silent = silent;
             if (silent) {

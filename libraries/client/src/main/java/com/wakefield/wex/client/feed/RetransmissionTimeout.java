@@ -16,7 +16,7 @@ final class RetransmissionTimeout {
     /** Another silence within this time indicates a lossy network. */
     private static final long LOSS_WINDOW_NS = SECONDS.toNanos(10);
 
-    /** A path counts as lossy for this long after a lost datagram or a retransmitted write. */
+    /** A path counts as lossy for this long after frequent losses of datagrams, or a retransmitted write. */
     private static final long LOSSY_DURATION_NS = SECONDS.toNanos(60);
 
     /** Covers a third request for a reply, and leaves a slow reader time to read its books from another server. */
