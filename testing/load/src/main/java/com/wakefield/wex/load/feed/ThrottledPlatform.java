@@ -23,25 +23,35 @@ final class ThrottledPlatform implements Platform, Network {
      */
     private static final long POLL_INTERVAL_NS = MILLISECONDS.toNanos(1);
 
+    private static final long TIMER_CHECK_INTERVAL_NS = MILLISECONDS.toNanos(10);
+
     private final Platform system = new SystemPlatform();
     private final int readBytesPerSecond;
     private final Runnable beforePoll;
     private final EventLoop loop;
     private long completePollNs = system.getClock().getMonotonicNs();
 
+    /** Timers read the throttled sockets, and none that was due before this time is waiting. */
+    private long timerCheckDueNs = Long.MAX_VALUE;
+
     ThrottledPlatform(int readBytesPerSecond, Runnable beforePoll) {
         this.beforePoll = beforePoll;
         this.readBytesPerSecond = readBytesPerSecond;
         this.loop = new EventLoop(this);
+        if (readBytesPerSecond > 0) {
+            Runnable timerCheck = () -> timerCheckDueNs = loop.getNowNs() + TIMER_CHECK_INTERVAL_NS;
+            timerCheck.run();
+            loop.createTimer(timerCheck).scheduleRepeating(TIMER_CHECK_INTERVAL_NS);
+        }
     }
 
     EventLoop getLoop() {
         return loop;
     }
 
-    /** Returns the start of the latest finished poll that read every socket with input. */
+    /** Returns the latest time by which every read that was due, for input or by a socket's rate, has been made. */
     long getCompletePollNs() {
-        return completePollNs;
+        return Math.min(completePollNs, timerCheckDueNs);
     }
 
     @Override
