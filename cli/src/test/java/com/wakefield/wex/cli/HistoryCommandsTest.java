@@ -131,6 +131,21 @@ class HistoryCommandsTest {
     }
 
     @Test
+    void shouldSayInEachVerdictThatAShardOrAFeedWasNotRead() throws IOException {
+        Files.writeString(outputDirectory.resolve("run.json"), "{\"seed\":1,\"shard\":{\"number\":2,\"count\":3}}");
+        writer.recordBook(1, SYMBOL, 1, 1, 0, nowNs);
+        Path digestFile = outputDirectory.resolve("digest");
+        runWex("check", outputDirectory, "--write-digest", digestFile);
+
+        assertThat(runWex("check", digestFile, digestFile)).isZero();
+
+        assertThat(output.toString())
+                .contains(
+                        "Not checked: missing shards of a load run: 2",
+                        "Timing: clean, but some shards are unchecked and some feeds are unchecked");
+    }
+
+    @Test
     void shouldCarryAViolationThroughADigestFile() {
         int sessionWithoutLogin = 8;
         sendRequest(

@@ -15,8 +15,9 @@ import java.util.stream.Stream;
  * The verdict of a check. Its string form is the report for the user.
  *
  * @param omissions what the given data did not allow to be checked
+ * @param unreadParts the kinds of data, such as "feeds", of which some were never read
  */
-public record CheckResult(Digest digest, List<Violations> violations, List<String> omissions) {
+public record CheckResult(Digest digest, List<Violations> violations, List<String> omissions, List<String> unreadParts) {
     public boolean isClean() {
         return violations.isEmpty();
     }
@@ -55,9 +56,12 @@ public record CheckResult(Digest digest, List<Violations> violations, List<Strin
         if (violatedCount > 0) {
             return "FAILED, " + violatedCount + " of " + promiseCount + " promises violated";
         }
-        return filter.test(Promise.DURABILITY) && digest.journals().isEmpty()
-                ? "clean, but durability is unchecked"
-                : "clean";
+        List<String> reservations = new ArrayList<>();
+        if (filter.test(Promise.DURABILITY) && digest.journals().isEmpty()) {
+            reservations.add("durability is unchecked");
+        }
+        unreadParts.forEach(part -> reservations.add("some " + part + " are unchecked"));
+        return reservations.isEmpty() ? "clean" : "clean, but " + String.join(" and ", reservations);
     }
 
     private long sumHistories(ToLongFunction<HistoryDigest> count) {

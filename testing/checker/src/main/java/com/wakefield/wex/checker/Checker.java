@@ -4,6 +4,7 @@ import com.wakefield.wex.checker.digest.Digest;
 import com.wakefield.wex.checker.digest.Findings;
 import com.wakefield.wex.checker.digest.HistoryDigest;
 import com.wakefield.wex.checker.digest.Promise;
+import com.wakefield.wex.checker.digest.RunShard;
 import com.wakefield.wex.checker.history.Futures;
 import com.wakefield.wex.checker.history.History;
 import java.util.List;
@@ -56,6 +57,7 @@ public final class Checker {
                 digest.histories().stream()
                         .mapToLong(HistoryDigest::unexplainedCancelWaitCount)
                         .sum());
+        findings.addUnreadData("shards", "missing shards of a load run", RunShard.countMissingShards(digest.shards()));
         LateOrderVerifier.verifyOrders(digest, findings);
         DigestComparison comparison = new DigestComparison(digest, findings);
         comparison.compareReceivers();
@@ -67,6 +69,12 @@ public final class Checker {
             findings.addOmission(
                     "matching in histories that were given only as digests",
                     remote.histories().size());
+            findings.addUnreadData(
+                    "feeds",
+                    "feeds in histories that were given only as digests",
+                    remote.histories().stream()
+                            .mapToLong(history -> history.feeds().size())
+                            .sum());
             findings.addOmission(
                     "answers to cancels that an earlier client may have sent during an auction",
                     digest.histories().stream()
@@ -75,7 +83,7 @@ public final class Checker {
                             .sum());
             EventReplay.checkEvents(histories, digest.histories(), executor, findings);
         }
-        return new CheckResult(digest, findings.getViolations(), findings.getOmissions());
+        return new CheckResult(digest, findings.getViolations(), findings.getOmissions(), findings.getUnreadParts());
     }
 
     /** Digests local data only. The journals' replays also check the feeds of the histories in {@code remote}. */

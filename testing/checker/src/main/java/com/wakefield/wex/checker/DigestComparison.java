@@ -84,8 +84,8 @@ final class DigestComparison {
                             .mapToLong(journal -> journal.checkedFeedCounts().getOrDefault(history.id(), 0))
                             .sum();
         }
-        findings.addOmission(
-                "feeds that no replay covered (digest the journals with the histories' digests)", uncheckedFeedCount);
+        findings.addUnreadData(
+                "feeds", "feeds that no replay covered (digest the journals with the histories' digests)", uncheckedFeedCount);
         findings.addOmission(
                 "catch-up deadlines that fell into a partition's outage, and restarted at its end",
                 journals.stream()

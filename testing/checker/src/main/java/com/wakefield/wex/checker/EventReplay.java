@@ -82,7 +82,8 @@ final class EventReplay {
                 replays.stream()
                         .mapToLong(SymbolReplay::getUnreceivedEventCount)
                         .sum());
-        findings.addOmission(
+        findings.addUnreadData(
+                "feeds",
                 "symbols with feed books that follow an event outside these histories",
                 replays.stream().filter(SymbolReplay::hasUncheckedBooks).count());
     }

@@ -53,8 +53,8 @@ final class PartitionComparison {
 
     void compareReplicas() {
         findings.addViolations(mostAdvanced.journal().violations());
-        findings.addOmission(
-                "missing journals of partition " + mostAdvanced.journal().partition(), REPLICA_COUNT - replicas.size());
+        findings.addUnreadData(
+                "journals", "missing journals of partition " + mostAdvanced.journal().partition(), REPLICA_COUNT - replicas.size());
         if (completeJournalCount == 0) {
             findings.addViolation(
                     Promise.DURABILITY,

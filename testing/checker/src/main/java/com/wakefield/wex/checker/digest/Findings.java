@@ -12,6 +12,8 @@ public final class Findings {
 
     private final List<String> omissions = new ArrayList<>();
 
+    private final List<String> unreadParts = new ArrayList<>();
+
     public void addViolation(Promise promise, String example) {
         addViolations(List.of(new Violations(promise, 1, List.of(example))));
     }
@@ -29,6 +31,18 @@ public final class Findings {
         if (count > 0) {
             addOmission(String.format(Locale.ROOT, "%s: %,d", kind, count));
         }
+    }
+
+    /** Like {@link #addOmission}, for data that was never read. The verdicts then name {@code part} too. */
+    public void addUnreadData(String part, String kind, long count) {
+        addOmission(kind, count);
+        if (count > 0 && !unreadParts.contains(part)) {
+            unreadParts.add(part);
+        }
+    }
+
+    public List<String> getUnreadParts() {
+        return List.copyOf(unreadParts);
     }
 
     public boolean hasViolations() {

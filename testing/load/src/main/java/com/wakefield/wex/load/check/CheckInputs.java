@@ -6,12 +6,14 @@ import com.wakefield.wex.checker.CheckResult;
 import com.wakefield.wex.checker.Checker;
 import com.wakefield.wex.checker.ReplicaJournal;
 import com.wakefield.wex.checker.digest.Digest;
+import com.wakefield.wex.checker.digest.RunShard;
 import com.wakefield.wex.checker.history.HistoryFile;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.cluster.ClusterSettings;
 import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.config.text.InputException;
+import com.wakefield.wex.load.run.RunFile;
 import com.wakefield.wex.protocol.LogRecord;
 import com.wakefield.wex.replication.log.JournalReader;
 import com.wakefield.wex.replication.log.LogVerifier;
@@ -22,6 +24,7 @@ import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -36,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 public record CheckInputs(
         Digest remote,
         List<HistoryFile> histories,
+        List<RunShard> shards,
         @Nullable Path clusterDirectory,
         List<ReplicaJournal> journals) {
     /** Finds the inputs. Each of {@code paths} is a run's output directory or a digest file. */
@@ -45,14 +49,16 @@ public record CheckInputs(
                 .map(DigestFile::read)
                 .reduce(Digest.EMPTY, Digest::merge);
         Set<HistoryFile> histories = new LinkedHashSet<>();
+        List<RunShard> shards = new ArrayList<>();
         for (Path path : paths) {
             if (!Files.isRegularFile(path)) {
                 histories.addAll(HistoryFile.findAtLeastOne(path));
+                RunFile.findShard(path).ifPresent(shards::add);
             }
         }
         List<ReplicaJournal> journals =
                 clusterDirectory == null ? List.of() : findJournals(ClusterDirectory.open(clusterDirectory));
-        return new CheckInputs(remote, List.copyOf(histories), clusterDirectory, journals);
+        return new CheckInputs(remote, List.copyOf(histories), shards, clusterDirectory, journals);
     }
 
     public CheckResult check() {
@@ -63,12 +69,12 @@ public record CheckInputs(
             requireEveryPartition(ClusterDirectory.open(clusterDirectory));
         }
         return runOnAllCores(
-                executor -> Checker.check(remote, histories, journals, readTransitAllowanceNs(), executor));
+                executor -> Checker.check(remote.withShards(shards), histories, journals, readTransitAllowanceNs(), executor));
     }
 
     Digest computeDigest() {
         return runOnAllCores(
-                executor -> Checker.computeDigest(remote, histories, journals, readTransitAllowanceNs(), executor));
+                executor -> Checker.computeDigest(remote, histories, journals, readTransitAllowanceNs(), executor)).withShards(shards);
     }
 
     private long readTransitAllowanceNs() {

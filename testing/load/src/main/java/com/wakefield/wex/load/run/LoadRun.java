@@ -36,7 +36,6 @@ import org.jspecify.annotations.Nullable;
  * An open-loop load run, which continues in the background while the caller injects faults or waits for its summary.
  */
 public final class LoadRun implements AutoCloseable {
-    private static final String RUN_FILE_NAME = "run.json";
 
     /** The time in which every sending thread learns the start time. */
     private static final Duration START_DELAY = Duration.ofMillis(20);
@@ -120,7 +119,7 @@ public final class LoadRun implements AutoCloseable {
         } catch (IOException e) {
             throw new IOException("cannot create the directory --output " + options.output + ": " + e, e);
         }
-        if (Files.exists(options.output.resolve(RUN_FILE_NAME))
+        if (Files.exists(options.output.resolve(RunFile.NAME))
                 || !HistoryFile.findAll(options.output).isEmpty()) {
             throw new IllegalArgumentException(
                     "--output " + options.output + " already holds a run; delete it or choose another directory");
@@ -150,7 +149,7 @@ public final class LoadRun implements AutoCloseable {
         startNs = clock.getMonotonicNs() + delay.toNanos();
         senders.startSending(startNs);
         TimeUnit.NANOSECONDS.sleep(-getElapsedNs());
-        TextFiles.write(options.output.resolve(RUN_FILE_NAME), runJson + "\n");
+        TextFiles.write(options.output.resolve(RunFile.NAME), runJson + "\n");
         tasks.add(BackgroundTask.start("load-monitor", this::monitorRun));
     }
 
