@@ -156,11 +156,19 @@ final class BinaryFeedServer implements Acceptor {
         }
     }
 
-    /** While this relay lags and another does not, its status tells the clients to move. */
-    void setHasFresherSibling(boolean newValue) {
-        if (hasFresherSibling != newValue) {
-            hasFresherSibling = newValue;
-            clients.forEach(Client::sendStatus);
+    /** Asks each client to move with {@code probability}, and every new one. 0 withdraws all such requests. */
+    void requestMoves(double probability) {
+        if (!hasFresherSibling && probability == 0) {
+            return;
+        }
+        hasFresherSibling = probability > 0;
+        for (Client client : clients) {
+            boolean isMoveRequested = hasFresherSibling
+                    && (client.isMoveRequested || loop.getRandom().nextDouble() < probability);
+            if (client.isMoveRequested != isMoveRequested) {
+                client.isMoveRequested = isMoveRequested;
+                client.sendStatus();
+            }
         }
     }
 
@@ -258,6 +266,7 @@ final class BinaryFeedServer implements Acceptor {
         private @Nullable DirectoryAccess directory;
         private Readiness sentReadiness = Readiness.STARTING;
         private PartitionSet usedPartitions = PartitionSet.NONE;
+        private boolean isMoveRequested = hasFresherSibling;
         private long heartbeatDueNs;
         private long lastStatusNs;
 
@@ -421,8 +430,8 @@ final class BinaryFeedServer implements Acceptor {
             DirectBuffer status = reportedReadiness.encodeStatus(
                     tradingDay,
                     usedPartitions,
-                    conflator.getLagMs(),
-                    hasFresherSibling,
+                    conflator.getDeliveryLagMs(),
+                    isMoveRequested,
                     healthMeter,
                     connection.getProtocolVersion());
             connection.appendFrames(status, 0, status.capacity());

@@ -58,7 +58,7 @@ public final class RelayNode implements ManagedNode {
         this.server = new BinaryFeedServer(loop, cluster, node.getEndpoint(Service.FEED), conflator);
         this.readinessMonitor = new ReadinessMonitor(loop, cluster, node, this::onReadiness);
         this.fresherSiblingMonitor =
-                new FresherSiblingMonitor(loop, cluster, node, conflator, server::setHasFresherSibling);
+                new FresherSiblingMonitor(loop, cluster, node, conflator, server::requestMoves);
         this.siblingAttemptTimer = loop.createTimer(() -> {});
         this.childNames = new FeedTopology(cluster).getChildNames(node);
         this.drain = new ClientDrain(loop);
@@ -67,7 +67,7 @@ public final class RelayNode implements ManagedNode {
                 cluster,
                 node.getEndpoint(Service.WEBSOCKET),
                 conflator,
-                fresherSiblingMonitor::hasFresherSibling);
+                fresherSiblingMonitor::shouldMoveAllClients);
         this.moldChannels = node.moldChannels().stream()
                 .map(channel -> new MoldChannel(loop, cluster, node, channel))
                 .toList();

@@ -178,9 +178,9 @@ public final class FeedConnector implements AutoCloseable {
         return active == null || active.silent ? PartitionSet.ALL : active.missingPartitions;
     }
 
-    /** Returns whether the server was ready, and clearly did not lag, when it last sent its status. */
-    public boolean hasFreshServer() {
-        return ready && active != null && active.isFresh();
+    /** Returns whether the server was ready and fresh at its last status, with a lag below {@code maxLagNs}. */
+    public boolean hasFreshServer(long maxLagNs) {
+        return ready && active != null && active.isFresh() && active.serverLagNs < maxLagNs;
     }
 
     /** Sets how far the books of the active connection are behind. While they lag, a fresher server is sought. */
@@ -539,8 +539,9 @@ public final class FeedConnector implements AutoCloseable {
                     : PartitionSet.decode(Arrays.copyOf(bitmaps, missingLength));
         }
 
+        /** A server that asks its own clients to move is not fresh, whatever its lag. */
         private boolean isFresh() {
-            return serverLagNs + roundTripNs < MoveSchedule.RECOVERY_LAG_NS;
+            return !(serverReady && hasLocalOutage) && serverLagNs + roundTripNs < MoveSchedule.RECOVERY_LAG_NS;
         }
 
         private boolean isBetterThanActive() {

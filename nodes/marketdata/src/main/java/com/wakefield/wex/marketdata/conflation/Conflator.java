@@ -117,6 +117,11 @@ public final class Conflator {
         return (int) Math.min(MAX_LAG_MS, NANOSECONDS.toMillis(source.getLagNs(loop.getNowNs())));
     }
 
+    /** Returns {@link #getLagMs} plus the time for which this node's rounds wait behind each other. */
+    public int getDeliveryLagMs() {
+        return Math.min(MAX_LAG_MS, getLagMs() + scheduler.getDelayMs());
+    }
+
     private void markStateChanged(int topicIndex, long wordMask) {
         if (wordMask != 0) {
             markChanged(
