@@ -50,6 +50,24 @@ class RequestedMoveTest {
     }
 
     @Test
+    void shouldLeaveAPublisherWhoseLagIsBelowTheCatchUpLimit() {
+        VerifyingSubscriber subscriber = feed.subscribeToAll(0, 1, 100);
+
+        for (int elapsedMs = 0; elapsedMs < 8_000; elapsedMs += STEP_MS) {
+            for (String replica : List.of("replica-0-0", "replica-0-1", "replica-0-2")) {
+                feed.simulation
+                        .getNetwork()
+                        .getLink(replica, "publisher-0-0")
+                        .setFixedDelayNs(MILLISECONDS.toNanos(Math.min(700, elapsedMs / 4)));
+            }
+            feed.partition.appendRandomOrder();
+            feed.runFor(STEP_MS);
+        }
+
+        assertThat(subscriber.client.findBook(TestClusters.ACME).getAgeNs()).isLessThan(MILLISECONDS.toNanos(500));
+    }
+
+    @Test
     void shouldStayWhileEveryRelayLagsAlike() {
         List<VerifyingSubscriber> subscribers = subscribeToFirstRelay(20);
 

@@ -27,7 +27,9 @@ import org.agrona.CloseHelper;
 /** The market-data subscribers of a load run. Its methods may be called from any one thread at a time. */
 public final class SubscriberLoad implements AutoCloseable {
     private static final int MAX_SUBSCRIBERS_PER_THREAD = 3_000;
-    private static final int SUBSCRIPTIONS_PER_THREAD = 30_000;
+
+    /** Leaves a thread enough idle time for the failover of a quarter of its subscribers. */
+    private static final int SUBSCRIPTIONS_PER_THREAD = 8_000;
 
     /** For the order sessions, and for subscribers that are failing over. */
     private static final int RESERVED_SOCKET_COUNT = 1_500;
