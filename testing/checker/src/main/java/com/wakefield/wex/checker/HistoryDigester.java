@@ -65,6 +65,7 @@ final class HistoryDigester implements HistoryListener {
                 orders.reportCount,
                 feeds.getBookCount(),
                 feeds.getUnreadNs(),
+                feeds.getRecordingEndNs(),
                 orders.cancelWaits.getUnexplainedWaitCount(),
                 delays.getTiming(),
                 orders.presumedDeferredAnswers,

@@ -81,6 +81,8 @@ final class JournalDigester {
             JournalScan finishedScan, List<JournalScan> prefixes, List<HistoryDigest> histories, Executor executor) {
         this.scan = new JournalScan(finishedScan.getJournal());
         this.outages = finishedScan.getOutages();
+        outages.removeOutagesEndingAfter(
+                histories.stream().mapToLong(HistoryDigest::feedEndNs).max().orElse(0));
         this.pendingPrefixes = prefixes.stream()
                 .collect(Collectors.groupingBy(JournalScan::getLastEntry, LinkedHashMap::new, Collectors.toList()));
         this.histories = histories;

@@ -286,6 +286,15 @@ class FeedPromisesTest {
     }
 
     @Test
+    void shouldCatchALateBookDespiteAnElectionAfterTheRun() {
+        writer.recordLoadEased(10 * MILLISECOND_NS);
+        receiveBook(3, digestAfterTrade, 1_100);
+        writer.recordReadingStopped(SUBSCRIBER, 1_200 * MILLISECOND_NS);
+
+        assertViolates(checkWithNextEntries(2, 8_000), Promise.FEED_CATCH_UP);
+    }
+
+    @Test
     void shouldCatchAStaleFeedDespiteAnElectionAfterTheRun() {
         writer.recordLoadEased(10 * MILLISECOND_NS);
         writer.recordReadingStopped(SUBSCRIBER, 2_000 * MILLISECOND_NS);

@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param id distinguishes histories with equal names from different hosts
  * @param pausedNs the total time for which the thread of its subscribers left sockets unread
+ * @param feedEndNs when its subscribers last received a book or stopped reading, or 0
  * @param unexplainedCancelWaitCount the cancels that waited past their limit while their partition may have been down
  * @param presumedDeferredAnswers answers to cancels that it did not send, which an auction must have deferred
  */
@@ -17,6 +18,7 @@ public record HistoryDigest(
         long reportCount,
         long bookCount,
         long pausedNs,
+        long feedEndNs,
         long unexplainedCancelWaitCount,
         OrderTiming orderTiming,
         List<ReportId> presumedDeferredAnswers,

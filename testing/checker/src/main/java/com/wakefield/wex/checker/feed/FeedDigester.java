@@ -37,6 +37,7 @@ public final class FeedDigester implements HistoryListener {
     private final Long2ObjectHashMap<SymbolFeed> feeds = new Long2ObjectHashMap<>();
     private final Queue<Deadline> deadlines = new PriorityQueue<>(Comparator.comparingLong(Deadline::deadlineNs));
     private long bookCount;
+    private long recordingEndNs;
 
     /** The total time for which the recording thread left sockets unread. A catch-up limit does not count it. */
     private long unreadNs;
@@ -52,6 +53,10 @@ public final class FeedDigester implements HistoryListener {
 
     public long getBookCount() {
         return bookCount;
+    }
+
+    public long getRecordingEndNs() {
+        return recordingEndNs;
     }
 
     public long getUnreadNs() {
@@ -73,6 +78,7 @@ public final class FeedDigester implements HistoryListener {
     public void onBook(int subscriber, long symbol, long symbolSequence, int depth, long digest, long timeNs) {
         expireDeadlines(timeNs);
         bookCount++;
+        recordingEndNs = Math.max(recordingEndNs, timeNs);
         Subscription subscription = getSubscription(subscriber, symbol, timeNs);
         if (symbolSequence < subscription.symbolSequence) {
             findings.addViolation(
@@ -122,6 +128,7 @@ public final class FeedDigester implements HistoryListener {
     @Override
     public void onReadingStopped(int subscriber, long timeNs) {
         expireDeadlines(timeNs);
+        recordingEndNs = Math.max(recordingEndNs, timeNs);
         Subscriber stopped = getSubscriber(subscriber);
         endCurrentPeriods(stopped, timeNs);
         stopped.reading = false;

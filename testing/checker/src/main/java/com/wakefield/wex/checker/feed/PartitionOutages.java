@@ -49,6 +49,11 @@ public final class PartitionOutages {
         lastTimestampNs = entry.getTimestampNs();
     }
 
+    /** An election after the last subscriber has left, as at a shutdown, released no book that was recorded. */
+    public void removeOutagesEndingAfter(long recordingEndNs) {
+        outages.removeIf(outage -> outage.endNs() > recordingEndNs);
+    }
+
     /** A journal cannot tell an idle primary from a failed one, but books are current only under the former. */
     void addCurrentPeriod(CurrentPeriod period) {
         if (outages.stream()

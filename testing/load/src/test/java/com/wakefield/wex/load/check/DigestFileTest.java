@@ -31,6 +31,7 @@ class DigestFileTest {
                         4,
                         5,
                         6,
+                        7,
                         timing,
                         List.of(new ReportId(1, 2, 3)),
                         List.of(),
