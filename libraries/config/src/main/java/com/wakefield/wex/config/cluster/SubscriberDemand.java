@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The subscribers that a relay tree on small machines is planned for. journal/feed-datagrams.md has the measurements.
+ * The subscribers that a relay tree on small machines is planned for. journal/feed-datagrams.md and journal/full-scale.md have the measurements.
  *
  * @param intervalMs their conflation interval
  */
@@ -26,8 +26,8 @@ public record SubscriberDemand(int count, Protocol protocol, int intervalMs) {
 
     /** How the subscribers get their books. */
     public enum Protocol {
-        /** The client library's default. Two thirds of the 180,000 datagrams/s that a small machine delivers. */
-        UDP(120_000),
+        /** The client library's default. A small machine is saturated by 105,000 datagrams/s to fifty hosts. */
+        UDP(80_000),
 
         /** Half of the 40,000 updates/s that a small machine delivers, because TCP collapses above that. */
         TCP(20_000),

@@ -133,7 +133,7 @@ class NodePlannerTest {
         assertThat(new SubscriberDemand(50_000, Protocol.WEBSOCKET, 100).computeRelaysPerTier())
                 .containsExactly(2, 6, 28);
         assertThat(new SubscriberDemand(250_000, Protocol.UDP, 100).computeRelaysPerTier())
-                .containsExactly(5, 24);
+                .containsExactly(2, 8, 36);
         assertThat(new SubscriberDemand(250_000, Protocol.UDP, 1_000).computeRelaysPerTier())
                 .containsExactly(4, 19);
     }
