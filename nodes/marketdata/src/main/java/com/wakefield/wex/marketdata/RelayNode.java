@@ -57,8 +57,7 @@ public final class RelayNode implements ManagedNode {
         this.conflator = new Conflator(loop, cluster.listings(), new Upstream(), FeedLimits.DEFAULTS);
         this.server = new BinaryFeedServer(loop, cluster, node.getEndpoint(Service.FEED), conflator);
         this.readinessMonitor = new ReadinessMonitor(loop, cluster, node, this::onReadiness);
-        this.fresherSiblingMonitor =
-                new FresherSiblingMonitor(loop, cluster, node, conflator, server::requestMoves);
+        this.fresherSiblingMonitor = new FresherSiblingMonitor(loop, cluster, node, conflator, server::requestMoves);
         this.siblingAttemptTimer = loop.createTimer(() -> {});
         this.childNames = new FeedTopology(cluster).getChildNames(node);
         this.drain = new ClientDrain(loop);

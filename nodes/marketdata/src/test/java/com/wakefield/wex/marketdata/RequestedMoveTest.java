@@ -90,7 +90,9 @@ class RequestedMoveTest {
     }
 
     private List<VerifyingSubscriber> subscribeToFirstRelay(int count) {
-        return Stream.generate(() -> feed.subscribeToAll(0, 1, 100)).limit(count).toList();
+        return Stream.generate(() -> feed.subscribeToAll(0, 1, 100))
+                .limit(count)
+                .toList();
     }
 
     private static long countOnFirstRelay(List<VerifyingSubscriber> subscribers) {

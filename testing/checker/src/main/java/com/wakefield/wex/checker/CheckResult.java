@@ -17,7 +17,8 @@ import java.util.stream.Stream;
  * @param omissions what the given data did not allow to be checked
  * @param unreadParts the kinds of data, such as "feeds", of which some were never read
  */
-public record CheckResult(Digest digest, List<Violations> violations, List<String> omissions, List<String> unreadParts) {
+public record CheckResult(
+        Digest digest, List<Violations> violations, List<String> omissions, List<String> unreadParts) {
     public boolean isClean() {
         return violations.isEmpty();
     }

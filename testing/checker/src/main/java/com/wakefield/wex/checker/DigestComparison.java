@@ -85,7 +85,9 @@ final class DigestComparison {
                             .sum();
         }
         findings.addUnreadData(
-                "feeds", "feeds that no replay covered (digest the journals with the histories' digests)", uncheckedFeedCount);
+                "feeds",
+                "feeds that no replay covered (digest the journals with the histories' digests)",
+                uncheckedFeedCount);
         findings.addOmission(
                 "catch-up deadlines that fell into a partition's outage, and restarted at its end",
                 journals.stream()

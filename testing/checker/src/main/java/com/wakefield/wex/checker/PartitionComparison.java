@@ -54,7 +54,9 @@ final class PartitionComparison {
     void compareReplicas() {
         findings.addViolations(mostAdvanced.journal().violations());
         findings.addUnreadData(
-                "journals", "missing journals of partition " + mostAdvanced.journal().partition(), REPLICA_COUNT - replicas.size());
+                "journals",
+                "missing journals of partition " + mostAdvanced.journal().partition(),
+                REPLICA_COUNT - replicas.size());
         if (completeJournalCount == 0) {
             findings.addViolation(
                     Promise.DURABILITY,

@@ -4,7 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The subscribers that a relay tree on small machines is planned for. journal/feed-datagrams.md and journal/full-scale.md have the measurements.
+ * The subscribers that a relay tree on small machines is planned for. journal/feed-datagrams.md and
+ * journal/full-scale.md have the measurements.
  *
  * @param intervalMs their conflation interval
  */

@@ -7,6 +7,8 @@ import java.net.UnknownHostException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.regex.Pattern;
 
 /**
@@ -19,6 +21,13 @@ public final class HostResolver {
     private static final Pattern ADDRESS_LITERAL = Pattern.compile("\\d{1,3}(\\.\\d{1,3}){3}|.*:.*");
 
     private final Lookup lookup;
+
+    /**
+     * Each running lookup has its own thread, so that a lost host's delays no other. The threads are reused, because
+     * starting one blocks the caller, and with it every other event loop that connects, for up to milliseconds.
+     */
+    private final Executor lookupExecutor = Executors.newCachedThreadPool(HostResolver::createLookupThread);
+
     private final Map<String, InetAddress> lastAddressesByHost = new HashMap<>();
     private final Map<String, CompletableFuture<InetAddress>> runningLookupsByHost = new HashMap<>();
 
@@ -44,13 +53,16 @@ public final class HostResolver {
         return lastAddress == null ? runningLookup : completedFuture(lastAddress);
     }
 
-    /** Each name has its own thread, so that a lost host's lookup delays no other. */
     private CompletableFuture<InetAddress> startLookup(String host) {
         CompletableFuture<InetAddress> address = new CompletableFuture<>();
-        Thread thread = new Thread(() -> runLookup(host, address), "resolve-" + host);
-        thread.setDaemon(true);
-        thread.start();
+        lookupExecutor.execute(() -> runLookup(host, address));
         return address;
+    }
+
+    private static Thread createLookupThread(Runnable task) {
+        Thread thread = new Thread(task, "resolve-host");
+        thread.setDaemon(true);
+        return thread;
     }
 
     private void runLookup(String host, CompletableFuture<InetAddress> result) {

@@ -57,7 +57,9 @@ class FrozenRelayTest {
             feed.getProcess(RELAY).pause();
             feed.runFor(CATCH_UP_LIMIT_MS);
 
-            assertThat(clients.stream().filter(client -> client.findServer().host().equals(RELAY)).count())
+            assertThat(clients.stream()
+                            .filter(client -> client.findServer().host().equals(RELAY))
+                            .count())
                     .as("the clients that are still on the frozen relay")
                     .isZero();
         }

@@ -68,13 +68,14 @@ public record CheckInputs(
         if (clusterDirectory != null) {
             requireEveryPartition(ClusterDirectory.open(clusterDirectory));
         }
-        return runOnAllCores(
-                executor -> Checker.check(remote.withShards(shards), histories, journals, readTransitAllowanceNs(), executor));
+        return runOnAllCores(executor ->
+                Checker.check(remote.withShards(shards), histories, journals, readTransitAllowanceNs(), executor));
     }
 
     Digest computeDigest() {
-        return runOnAllCores(
-                executor -> Checker.computeDigest(remote, histories, journals, readTransitAllowanceNs(), executor)).withShards(shards);
+        return runOnAllCores(executor ->
+                        Checker.computeDigest(remote, histories, journals, readTransitAllowanceNs(), executor))
+                .withShards(shards);
     }
 
     private long readTransitAllowanceNs() {
