@@ -47,3 +47,7 @@ test=marketdata.datagram.DatagramFeedTest#shouldIgnoreRepeatedAlteredAndTruncate
   define_mutation accept-any-datagram-tag DatagramBuffer 'return differingBits == 0;' 'return true;'
 test=marketdata.datagram.DatagramFeedTest#shouldIgnoreRepeatedAlteredAndTruncatedDatagrams \
   define_mutation accept-a-replayed-datagram DatagramReceiver '.sequence() > highestSequence' '.sequence() > 0'
+test=marketdata.RequestedMoveTest#shouldLeaveASaturatedRelayOnlyUntilItDeliversInTime \
+  define_mutation ignore-late-rounds Conflator 'getLagMs() + scheduler.getDelayMs()' 'getLagMs()'
+test=marketdata.RequestedMoveTest#shouldLeaveARelayWhoseLagIsBelowTheCatchUpLimit \
+  define_mutation request-moves-only-at-the-limit FresherSiblingMonitor 'toNanos(400)' 'toNanos(1_000)'

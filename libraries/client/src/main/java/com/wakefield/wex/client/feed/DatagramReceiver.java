@@ -55,11 +55,8 @@ final class DatagramReceiver {
 
     /** The client that the datagrams are for. */
     interface Handler {
-        /** Precedes the messages of each accepted datagram. */
-        void onDatagram(boolean followsLoss);
-
-        /** So many of the recent datagrams are missing that loss could explain a silence. */
-        void onFrequentLoss();
+        /** Precedes the messages of each accepted datagram. If {@code isLossFrequent}, loss can explain a silence. */
+        void onDatagram(boolean followsLoss, boolean isLossFrequent);
 
         /** The server has answered a request for a reply. */
         void onReply();
@@ -206,10 +203,7 @@ final class DatagramReceiver {
         highestSequence = sequence;
         endSilence();
         int recentCount = (int) Math.min(Long.SIZE, sequence);
-        if (distance > 1 && recentCount - Long.bitCount(receivedMask) > TOLERATED_LOSS_RATE * recentCount) {
-            handler.onFrequentLoss();
-        }
-        handler.onDatagram(distance > 1);
+        handler.onDatagram(distance > 1, recentCount - Long.bitCount(receivedMask) > TOLERATED_LOSS_RATE * recentCount);
         while (!closed && scratch.input.hasNextFrame()) {
             Frame frame = scratch.input.readFrame();
             switch (frame.getType()) {

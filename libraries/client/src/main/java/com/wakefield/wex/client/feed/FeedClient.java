@@ -496,14 +496,12 @@ public final class FeedClient implements AutoCloseable {
         }
 
         @Override
-        public void onDatagram(boolean followsLoss) {
+        public void onDatagram(boolean followsLoss, boolean isLossFrequent) {
             hasUnrepairedLoss |= followsLoss;
+            if (followsLoss && isLossFrequent) {
+                retransmissionTimeout.onDatagramLoss(loop.getNowNs());
+            }
             connector.onDatagram();
-        }
-
-        @Override
-        public void onFrequentLoss() {
-            retransmissionTimeout.onDatagramLoss(loop.getNowNs());
         }
 
         @Override
