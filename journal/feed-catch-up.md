@@ -1,7 +1,7 @@
 # Leaving a late upstream, and ending the pacing
 
 Three causes kept subscribers late after the load had eased: bugs [610](bugs/610-late-catch-up-on-a-slow-edge-relay.md), [784](bugs/784-pacer-delays-catch-up.md) and [785](bugs/785-relay-returns-over-a-slow-link.md).
-Only the chosen options were built. The others were rejected by reasoning, and nothing here was run with 250,000 subscribers.
+Only the chosen options were built. The others were rejected by reasoning. [Runs with 250,000 subscribers](full-scale.md#catch-up-after-the-fixes) came later.
 
 ## When to leave
 
@@ -14,6 +14,18 @@ A reader sees its own books' age, but learns another server's only by a connecti
 | **The relay compares itself with its siblings, and requests the move** | Chosen. It did that for WebSocket clients already, and `FeedStatus` had the flag. One connection per check replaces thousands |
 
 The relay starts to compare at 0.5 s, four times a second, and requests the move at 1 s. The readers then spread over 0.7 s. Without a request, as for a reader's own slow link, the long delays remain.
+
+## Below a second
+
+A slow reader needs up to 600 ms on a current relay, so a relay can be 400 ms late at most. Its rounds' wait for the CPU counts like its upstream's lag.
+
+| Option | Result |
+|---|---|
+| Request all moves at 400 ms | Not built. A saturated relay would empty itself into the others, which are nearly as busy, and so on |
+| **Ask an eighth of the clients at each check, and all at a second** | In simulation, a saturated relay kept 144 of 500 subscribers, at an interval of 250 ms. A lag of 450 or 900 ms moves all |
+| The same for publishers | Not needed: `RequestedMoveTest.shouldLeaveAPublisherWhoseLagIsBelowTheCatchUpLimit` passes without it |
+
+At full size, relays that lost two of their four cores mostly kept 1,600 to 3,500 of 6,900 subscribers, and once 26. Silences moved some of those, and the shares are not known.
 
 ## Whether to return
 

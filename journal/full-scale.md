@@ -151,4 +151,63 @@ The check of one run takes 6 to 9 minutes, of which the slowest journal's digest
 ## Catch-up after the fixes
 
 The question: with 250,000 subscribers, is any catch-up late without a fault, or when one relay is killed, frozen or loses power, and why?
-One machine holds a twentieth of them, and has neither the tunnels' losses nor 10,400 simultaneous failovers. The cluster is that of the release's runs.
+One machine holds a twentieth of them, and has neither the tunnels' losses nor 10,400 simultaneous failovers. The first cluster was that of the release's runs.
+
+**The aim is missed.** No run was clean. The best had one late subscriber among 350,000 catch-ups without a fault, and 1,200 with a frozen relay.
+
+All runs have the surge of 1.5 million messages/s on 4 partitions and 12 gateways, for 30 to 80 s, on 108 to 146 machines. The exchange's hosts are in the order that they came.
+From the third row on, the slowest subscriber hosts were left out, after a CPU test and again between runs. An edge relay fails 50 ms after the peak's end, and an inner one at the load's end.
+The generator had a trace of each subscriber's events. Its catch-up times are upper bounds, without the check's allowance for its own delays.
+
+| Code | Edge relays; subscriber hosts; hosts per relay | Fault | Catch-ups over 1 s; the longest, s | Late books by the check | Orders: p50 and cancels' p99 in ms; busy | Who was late |
+|---|---|---|---|---|---|---|
+| Before | 24; 36; 3 | None | 2,138; 5.3 | 42,933 | 13, 24; 0.4% | One subscriber host, which lost 1.2 cores |
+| Before | 24; 36; 3 | A kill in the peak; a freeze 100 ms before its end | 7,742; 5.3 | 160,258 | 14, 32; 1.6% | The frozen relay's hosts, and starved ones |
+| Before | 24; 54; 9 | Freeze | 5,629; 5.0 | 23,773 | 13, 28; 1.2% | The frozen relay's hosts |
+| Bugs 1100-1102 | 24; 54; 9 | None | 1; 1.3 | **5** | 14, 34; 1.8% | A relay's lag rose to 838 ms |
+| The same | 24; 54; 9 | Freeze | 6,212; 4.9 | 23,853 | 15, 38; 1.5% | The frozen relay's hosts, and one that lost 2.2 cores |
+| The same | 24; 53; 53 | Freeze | 4,093; 4.7 | 61,229 | 14, 32; 1.7% | Saturated relays took 0.5 to 1.2 s for a login |
+| The same | 24; 53; 53 | Kill | 1,060 on 42 hosts; 3.2 | 27,029 | 14, 32; 1.6% | The same |
+| And more generator threads | 36; 55; 55 | None | 1,262; 5.4 | not run | 12, 49; 1.9% | One saturated subscriber host |
+| The same | 36; 55; 55 | Freeze | 1,848; 5.2 | not run | 14, 65; 2.5% | That host had 1,350 of them |
+| The same | 36; 57; 19 | Freeze | 2,593; 5.1 | not run | 16, 66; 4.2% | Another such host had 1,228 |
+| The same | 36; 57; 19 | None, 80 s | 1,278; 7.5 | 3,951 without journals | 15, 69; 3.5% | That host had 1,270 |
+| The same | 36; 55; 55 | Kill | 3,292; 5.3 | not run | 18, 121; 6.9% | Three saturated subscriber hosts; a fourth did not start |
+| And bug 1103 | 36; 52; 13 | None | 1; 1.08 | no verdict | 16, 557; 11% | A relay that lost 1.8 cores lagged by 886 ms |
+| The same | 36; 52; 13 | Freeze | 1,177; 1.7 | no verdict | 14, 121; 5.3% | The frozen relay's hosts |
+| The same | 36; 52; 13 | Power loss, up to 0.5 s before the peak's end | 79; 1.3 | no verdict | 15, 141; 3.0% | Nearly all were slow readers, 60 on one host |
+
+Two more runs lacked one to three subscriber hosts, and had 78 and 1,581 such catch-ups. The first seven rows were checked for all subscribers against 12 journals: safety was clean, and no order missed its deadline.
+**The last three have no verdict on books or durability.** Their journals were digested, but the digests were lost before they were compared. Their histories alone show no violation, also of `DEADLINE`.
+Five of the seven counts are too low, by 9 to 9,192, for [bug 1105](bugs/1105-shutdown-excuses-late-books.md). The machines lost more CPU time in the later runs, so the orders' figures do not compare the rows.
+
+**Where the time went** in the last run without a fault, in ms. A cell has the median host, the one at the 90th percentile, and the last. Hosts' clocks differed by tens of milliseconds, which the books' ages include.
+A catch-up's limit is the interval, the publisher's 10 ms and five hops of 1 ms. A slow reader's is two reads for ten long books and one for the wait.
+
+| | Limit | p50 | p99 | Maximum |
+|---|---|---|---|---|
+| A healthy subscriber's catch-up | 115 | 84, 117, 132 | 147, 193, 226 | 196, 259, 663 |
+| A slow reader's | 315 | 149, 182, 247 | 424, 459, 526 | 612, 726, 938 |
+| A stalled one's | 115 | 90, 112, 126 | 184, 234, 251 | 452, 842, 1,081 |
+| A book's age at the publisher | | 10, 39, 41 | 15, 58, 61 | |
+| At the edge relay | 14 | 40, 59, 77 | 55, 118, 163 | |
+| An order in and behind the gateway | p99 15 to 18, as above | 7.2, 12, 21 | 22, 119, 122 | |
+| To the partition and back | | 6.1, 7.6, 9.0 | 17, 37, 37 | |
+| Replication | | 3.6, 4.6, 4.6 | 8.2, 31, 31 | |
+| A backup's sync | | 0.5, 0.7, 1.0 | 2.4, 8.5, 8.6 | |
+
+| Cores of four | Busy | Stolen | User code; kernel, mostly sending; disk |
+|---|---|---|---|
+| Gateways | 1.9, 2.0, 2.1 | 0.1, 1.2, 2.1 | 0.6; 1.3; 0 on one host |
+| Replicas | 2.1, 2.3, 2.3 | 0.2, 0.4, 1.5 | 0.8; 1.0; 0.07 on one backup |
+| Edge relays | 2.1, 2.7, 2.8 | 0.1, 1.6, 2.0 | 0.8; 1.2; 0 on one host |
+| Subscribers | 2.5, 2.7, 2.9 | 0.1, 0.3, 0.5 | 1.0; 1.5; 0 on the median host |
+
+Up to the 90th percentile, subscribers mostly waited for their interval. The last were on relays that lost half of their CPU time. Of the counted refusals, 40% waited in sockets, 30% missed the deadline and 13% waited upstream; two gateways and a member's host had lost over a core.
+
+**What was learned.**
+
+- A relay's capacity depends on the hosts that it sends to, since the tunnels batch by peer. With 10,400 subscribers on 9 hosts, the median relay lost 230 datagrams in a run; on 53 hosts it lost 117,000, and on 55 with 6,900 subscribers none. So a plan now has a relay per 8,000.
+- Few hosts per relay save packets, but put hundreds of failovers into one process. Real subscribers each have their own.
+- The first guess for the slow failovers was [the count of timers](bugs/1100-silence-confirmed-by-21-timers.md), and the second the generator's threads. Both were real, but only a flight recording on those machines showed [the resolver](bugs/1103-thread-for-each-name-lookup.md), which addresses bypass.
+- The check fits these machines. For 40 s, a subscriber host's digest took 9 to 23 s and 1.2 GB, a journal's with all subscribers 30 to 60 s and 2.2 GB, and the verdict 6 s and 0.9 GB. For 80 s, a journal's took up to 4.1 GB, so memory still grows with a run's length.

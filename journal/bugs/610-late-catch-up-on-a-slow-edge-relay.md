@@ -21,5 +21,5 @@ A simulation of stalling subscribers found none that stays behind. After each of
 
 **Test.** `CatchUpTest.shouldCatchUpWithinASecondWhileOnlyItsOwnRelayLags`, which delays the relay's input, because the simulator charges no CPU time for sending datagrams. `FreshnessTest.shouldLeaveEachOfSeveralLaggingRelaysAsSoon`.
 
-**Cost.** A lagging relay's subscribers reach the others within 0.7 s instead of 4 s, a third of the rate after its death. The fix has not been run with 250,000 subscribers.
-A lag just under a second starts no move, and with the interval still exceeds the second. Released libraries move as before.
+**Cost.** A lagging relay's subscribers reach the others within 0.7 s instead of 4 s, a third of the rate after its death.
+A lag under a second is [bug 1102](1102-no-move-below-a-second-of-lag.md), and what remains with 250,000 subscribers is [bug 1107](1107-late-until-the-move.md). Released libraries move as before.

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.client.feed.FeedTransport;
+import com.wakefield.wex.testsupport.ExpectedFailure;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -65,6 +66,23 @@ class RequestedMoveTest {
         }
 
         assertThat(subscriber.client.findBook(TestClusters.ACME).getAgeNs()).isLessThan(MILLISECONDS.toNanos(500));
+    }
+
+    @Test
+    @ExpectedFailure(bug = 1107, message = "the subscribers that are late")
+    void shouldCatchUpWithinASecondAfterASuddenLag() {
+        List<VerifyingSubscriber> subscribers =
+                Stream.generate(() -> feed.subscribeToAll(0, 1, 250)).limit(100).toList();
+        for (int delayMs = 0; delayMs <= 900; delayMs += STEP_MS) {
+            delayPublishers(List.of("relay-1-0"), delayMs);
+            feed.tradeFor(STEP_MS);
+        }
+
+        feed.runFor(1_000);
+
+        assertThat(subscribers.stream().filter(each -> !each.isCurrent()).count())
+                .as("the subscribers that are late")
+                .isZero();
     }
 
     @Test
