@@ -26,7 +26,7 @@ The server uses the better of the last two probes, so that one retransmitted pro
 - **Relays still mark.** With one time per connection, a slow partition would make the books of all others stale, and a WebSocket client without probes would learn nothing. So a link that is a second
   old is *overdue*: its books are sent as stale, and leave the minimum. That bit is kept apart from the parent's marks, which removed `LagMonitor` with its list of own marks, its two timers and its hooks.
   The client's limit is 0.5 s above the relay's, so that the marks come first.
-- **The publisher's age is now included.** It was taken as 0. A backup's delay behind its primary is still not, nor a sibling's books: two siblings would hold back each other's time without end.
+- **The publisher's age is now included.** It was taken as 0. A backup's and a sibling's delay followed with [bug 1124](bugs/1124-age-omits-backup-and-sibling.md).
 
 ## Moves
 

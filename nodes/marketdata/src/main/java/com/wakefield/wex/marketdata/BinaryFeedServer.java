@@ -294,7 +294,7 @@ final class BinaryFeedServer implements Acceptor {
             } else if (frame.getType() == OpenFeedDecoder.TEMPLATE_ID) {
                 session = openSession(frame);
             } else if (frame.getType() == OpenRelayLinkDecoder.TEMPLATE_ID && account == null) {
-                childLink = childLinks.openLink(connection);
+                childLink = childLinks.openLink(connection, this::getsDirectState);
             } else {
                 throw frame.createUnexpectedTypeException();
             }
@@ -423,10 +423,7 @@ final class BinaryFeedServer implements Acceptor {
             lastStatusNs = loop.getNowNs();
             sentReadiness = readiness;
             usedPartitions = readiness.getUsedPartitions(session);
-            Readiness reportedReadiness =
-                    directReadiness != null && account == null && !childRelayNames.contains(username)
-                            ? directReadiness
-                            : readiness;
+            Readiness reportedReadiness = getsDirectState() ? requireNonNull(directReadiness) : readiness;
             DirectBuffer status = reportedReadiness.encodeStatus(
                     tradingDay,
                     usedPartitions,
@@ -456,6 +453,10 @@ final class BinaryFeedServer implements Acceptor {
         /** A subscriber without credit has updates left to read, unless its pongs are lost and it should fail over. */
         private boolean isResponsive() {
             return session != null ? session.hasCredit() : childLink == null || childLink.isChildResponsive();
+        }
+
+        private boolean getsDirectState() {
+            return directReadiness != null && account == null && !childRelayNames.contains(username);
         }
 
         private void postponeHeartbeat() {

@@ -197,9 +197,21 @@ public final class RelayNode implements ManagedNode {
 
         @Override
         public long refreshConfirmedNs(long nowNs) {
+            return refreshLinks(nowNs, true);
+        }
+
+        @Override
+        public long refreshDirectConfirmedNs(long nowNs) {
+            return refreshLinks(nowNs, false);
+        }
+
+        private long refreshLinks(long nowNs, boolean includesSiblings) {
             long confirmedNs = nowNs;
             for (int index = 0; index < links.size(); index++) {
-                confirmedNs = Math.min(confirmedNs, links.get(index).refreshConfirmedNs(nowNs));
+                ParentLink link = links.get(index);
+                if (includesSiblings || !link.usesSibling()) {
+                    confirmedNs = Math.min(confirmedNs, link.refreshConfirmedNs(nowNs));
+                }
             }
             return confirmedNs;
         }

@@ -1,7 +1,9 @@
 package com.wakefield.wex.marketdata;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.client.feed.Book;
 import com.wakefield.wex.client.feed.FeedConnector;
 import com.wakefield.wex.client.feed.FeedTransport;
 import com.wakefield.wex.config.cluster.Service;
@@ -150,6 +152,40 @@ class PartialOutageTest {
 
         assertThat(probe.getMissingPartitions().contains(0)).isEqualTo(expectedMissing);
         assertThat(probe.getMissingPartitions().contains(1)).isFalse();
+    }
+
+    @Test
+    void shouldCountTheDelayOfASiblingInTheAgeOfABook() {
+        Book book = startWithLinksBetweenSiblings(1).get(0).client.findBook(TestClusters.ACME);
+
+        for (int delayMs = 0; delayMs <= 600; delayMs += 10) {
+            feed.simulation
+                    .getNetwork()
+                    .getLink("relay-1-1", "relay-1-0")
+                    .setFixedDelayNs(MILLISECONDS.toNanos(delayMs));
+            feed.tradeFor(50);
+        }
+        feed.tradeFor(1_000);
+
+        assertThat(book.isStale() || book.getAgeNs() >= MILLISECONDS.toNanos(600))
+                .as("stale, or with an age of at least the delay: %d ns", book.getAgeNs())
+                .isTrue();
+    }
+
+    @Test
+    void shouldReturnFromTheSiblingToAnyPublisher() {
+        VerifyingSubscriber subscriber = startWithLinksBetweenSiblings(1).get(0);
+        int expectedStaleCount = subscriber.staleCount;
+
+        feed.simulation.getNetwork().heal();
+        feed.simulation.getNetwork().partition("relay-1-0", "publisher-0-0");
+        feed.tradeFor(7_000);
+        feed.getProcess("relay-1-1").crash();
+        feed.tradeFor(100);
+        feed.runFor(50);
+
+        assertThat(subscriber.isCurrent()).isTrue();
+        assertThat(subscriber.staleCount).isEqualTo(expectedStaleCount);
     }
 
     @Test

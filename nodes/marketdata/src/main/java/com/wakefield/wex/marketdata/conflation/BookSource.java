@@ -16,6 +16,11 @@ public interface BookSource {
         return nowNs;
     }
 
+    /** The same for the books that do not come from a sibling, or two siblings would hold back each other's time. */
+    default long refreshDirectConfirmedNs(long nowNs) {
+        return refreshConfirmedNs(nowNs);
+    }
+
     /** Returns the age of the slowest upstream that is responsive, whether or not its books are marked. */
     default long getLagNs(long nowNs) {
         return nowNs - refreshConfirmedNs(nowNs);

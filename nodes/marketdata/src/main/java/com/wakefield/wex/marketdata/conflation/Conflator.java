@@ -112,6 +112,11 @@ public final class Conflator {
         return source.refreshConfirmedNs(loop.getNowNs());
     }
 
+    /** See {@link BookSource#refreshDirectConfirmedNs}. */
+    public long refreshDirectConfirmedNs() {
+        return source.refreshDirectConfirmedNs(loop.getNowNs());
+    }
+
     /** Returns {@link BookSource#getLagNs} as the field {@code lagMs}. */
     public int getLagMs() {
         return (int) Math.min(MAX_LAG_MS, NANOSECONDS.toMillis(source.getLagNs(loop.getNowNs())));

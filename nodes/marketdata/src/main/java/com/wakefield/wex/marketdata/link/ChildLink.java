@@ -21,6 +21,7 @@ import com.wakefield.wex.protocol.codec.SymbolListEncoder;
 import com.wakefield.wex.transport.Connection;
 import com.wakefield.wex.transport.ConnectionHandler;
 import com.wakefield.wex.transport.EventLoop;
+import java.util.function.BooleanSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -44,11 +45,18 @@ public final class ChildLink implements ConnectionHandler {
     private final BookAgeProbeDecoder probeDecoder = new BookAgeProbeDecoder();
     private final BookConfirmationEncoder confirmationEncoder = new BookConfirmationEncoder();
     private final ProbeEcho echo = new ProbeEcho();
+    private final BooleanSupplier isSibling;
     private int announcedTopicCount;
     private int nextTopicIndex;
     private boolean sendDue;
 
-    ChildLink(EventLoop loop, Connection connection, Conflator conflator, DifferenceBatch batch) {
+    ChildLink(
+            EventLoop loop,
+            Connection connection,
+            Conflator conflator,
+            DifferenceBatch batch,
+            BooleanSupplier isSibling) {
+        this.isSibling = isSibling;
         this.conflator = conflator;
         this.loop = loop;
         this.connection = connection;
@@ -84,7 +92,8 @@ public final class ChildLink implements ConnectionHandler {
         if (announcedTopicCount < topics.getCount()) {
             announceSymbols();
         }
-        long confirmedNs = conflator.refreshConfirmedNs();
+        long confirmedNs =
+                isSibling.getAsBoolean() ? conflator.refreshDirectConfirmedNs() : conflator.refreshConfirmedNs();
         echo.startPass(confirmedNs, child.getCount());
         int remainingCount = child.getCount();
         while (remainingCount > 0 && window.hasCredit()) {

@@ -9,6 +9,7 @@ import com.wakefield.wex.transport.EventLoop;
 import com.wakefield.wex.transport.Timer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** Passes a node's changed books to its child relays as soon as it has them, so that each tier adds little delay. */
 public final class ChildLinks implements Agent {
@@ -33,8 +34,8 @@ public final class ChildLinks implements Agent {
     }
 
     /** Returns the handler of a connection that has sent {@code OpenRelayLink}. */
-    public ChildLink openLink(Connection connection) {
-        ChildLink link = new ChildLink(loop, connection, conflator, batch);
+    public ChildLink openLink(Connection connection, BooleanSupplier isSibling) {
+        ChildLink link = new ChildLink(loop, connection, conflator, batch, isSibling);
         links.add(link);
         return link;
     }

@@ -131,17 +131,14 @@ public final class ParentLink {
         return hasSymbolList ? connector.getMissingPartitions() : PartitionSet.ALL;
     }
 
-    /**
-     * See {@link BookSource#refreshConfirmedNs}. A sibling's books do not count, because two siblings would hold back
-     * each other's time without end.
-     */
+    /** See {@link BookSource#refreshConfirmedNs}. */
     public long refreshConfirmedNs(long nowNs) {
         if (overdue != MoveSchedule.isLagging(nowNs - confirmedNs, overdue)) {
             overdue = !overdue;
             LOG.info("{}: an upstream link is {}", name, overdue ? "not current" : "current");
             linkTopics.stream().forEach(topicIndex -> conflator.setOverdue(topicIndex, overdue));
         }
-        return overdue || !connector.isResponsive() || usesSibling() ? nowNs : Math.min(nowNs, confirmedNs);
+        return overdue || !connector.isResponsive() ? nowNs : Math.min(nowNs, confirmedNs);
     }
 
     /** See {@link BookSource#getLagNs}. */

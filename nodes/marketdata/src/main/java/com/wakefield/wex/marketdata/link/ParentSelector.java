@@ -25,6 +25,7 @@ final class ParentSelector {
     private final EventLoop loop;
     private final FeedConnector connector;
     private int triedIndex = PLANNED_INDEX;
+    private int fallbackCheckCount;
 
     /** The parent that the previous check tried for its lower delay. */
     private @Nullable Endpoint triedParent;
@@ -46,8 +47,11 @@ final class ParentSelector {
         }
         triedParent = null;
         if (connector.usesFallbackServer()) {
-            connector.tryServer(PLANNED_INDEX, planned -> true);
-        } else if (connector.isReady() && loop.getNowNs() >= nextMoveNs) {
+            connector.tryServer(fallbackCheckCount++ % connector.getServers().size(), parent -> true);
+            return;
+        }
+        fallbackCheckCount = 0;
+        if (connector.isReady() && loop.getNowNs() >= nextMoveNs) {
             tryOtherParent(connector.getMachineDelay());
         }
     }
