@@ -40,3 +40,16 @@ The last row is not claimed as a gain: its cause was not found, and these runs a
 the matcher's time against 426, and one book with 2 million levels 1,177 against 1,079. Neither had a screening.
 
 With 18 sessions that took turns to rest and replace a million orders, the publishers ended at 509 MB. With 65,535 symbols and 4,000 sessions, the largest node took 617 MB instead of 2.5 GB.
+
+The comparison was repeated after the side masks of mass cancels and the members' sweep debts, with three seeds and 8 to 49 batches each, at a load average of about 150:
+
+| Resting orders | Inputs per entry | Ratio to c99d415 |
+|---|---|---|
+| 1,000 in one book | 32 | 0.98, 1.00, 1.01 |
+| 1,000 in one book | 1 | 0.93, 0.98, 1.01 |
+| 2 million in 2,000 books | 32 | 0.80, 0.88, 0.89 |
+| 2 million in 2,000 books | 1 | 0.90, 0.93, 1.08 |
+| 2 million in one book | 32 | 0.66, 0.68, 0.72 |
+
+Separate JMH processes varied too much on that host to compare: from 0.45 to 1.38, with errors of up to the whole figure. It was also too crowded to confirm the opening within a second. On 11 CPUs, `benchmarks/opening` took 1,804 ms for 1.84 million fills, and checked clean.
+At load averages of 190 to 270, it took 2,795 ms for 0.83 million, and c99d415 3,190 ms for 1.23 million.
