@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.client.GatewayFinder;
 import com.wakefield.wex.client.failover.GatewayWatchdog;
-import com.wakefield.wex.client.failover.PreferredGateway;
 import com.wakefield.wex.config.LinkErrors;
 import com.wakefield.wex.config.accounts.Account;
 import com.wakefield.wex.fix.state.SessionState;
@@ -90,7 +89,6 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
     private final GatewayWatchdog watchdog;
     private final ExponentialBackoff backoff = ExponentialBackoff.createForRetries();
     private final GatewayFinder gatewayFinder;
-    private final PreferredGateway preferredGateway;
     private final UnansweredOrders unansweredOrders;
     private final int maxBacklogBytes;
     private final OrderRequestEncoder requestEncoder = new OrderRequestEncoder();
@@ -135,7 +133,6 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
         // A member's sessions share a gateway, because each gateway counts its rate limit separately.
         this.gatewayIndex = server.getDirectory()
                 .getFirstGatewayIndex(server.getDirectory().getRules(account).getMemberId());
-        this.preferredGateway = new PreferredGateway(getGateway());
     }
 
     boolean isLoggedIn() {
@@ -329,7 +326,6 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
                     account.credentials(),
                     LinkErrors.describeError(reason, message));
         }
-        preferredGateway.onClose(getGateway(), reason);
         gatewayIndex++;
         // After a loss of the journal, skipped numbers could pass the partitions' login, whose rejection reveals it.
         boolean keepsLoginNumber = !hasSentLogin && account.protocol().isTrading() && !hasReplayedDay();
@@ -391,7 +387,6 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
     }
 
     private void moveToGateway(Endpoint gateway) {
-        preferredGateway.setEndpoint(gateway);
         gatewayIndex = server.getDirectory().getGateways().indexOf(gateway);
         scheduleLogin();
     }
@@ -412,7 +407,6 @@ final class NativeLink implements ConnectionHandler, GatewayWatchdog.Listener {
     private void onLoginAccepted() {
         loggedIn = true;
         backoff.resetDelay();
-        preferredGateway.onLoginAccepted(requireNonNull(connection), getGateway());
         SessionState state = server.getState(account);
         firstRequestId = state.getNextRequestId();
         state.forEachPendingRequest((request, firstLoginNumber) -> {

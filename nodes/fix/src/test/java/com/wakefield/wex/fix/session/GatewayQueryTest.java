@@ -63,17 +63,19 @@ class GatewayQueryTest {
     }
 
     @Test
-    void shouldReturnToARestartedGateway() {
+    void shouldKeepItsLoginsWhenAGatewayThatItCannotReachHasRestarted() {
         network.heal();
         NodeConfig gateway = gateways.get(0);
-        double loginCount = countLogins(gateway);
         exchange.getProcess(gateway).crash();
         exchange.runForMs(1_000);
+        network.partition(exchange.getFixPrimary().host(), gateway.host());
 
         exchange.startNode(gateway);
-        exchange.runForMs(25_000);
 
-        assertThat(countLogins(gateway)).isPositive().isEqualTo(loginCount);
+        for (int timeMs = 0; timeMs < 30_000; timeMs += 100) {
+            exchange.runForMs(100);
+            assertThat(countLogins(gateways.get(1))).isGreaterThanOrEqualTo(SESSION_COUNT);
+        }
     }
 
     @Test
