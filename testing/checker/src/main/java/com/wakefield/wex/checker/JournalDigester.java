@@ -161,6 +161,7 @@ final class JournalDigester {
                 source.getIncompleteReason(),
                 source.getSamples(),
                 source.getEpochEndsNs(),
+                source.getAllowanceStartNs(),
                 streams,
                 checkedFeedCounts,
                 outages.getPostponedDeadlineCount(),

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** One pass over a journal, up to its end or its first gap, which samples the entries' checksums. */
 final class JournalScan {
     private static final int SAMPLE_INTERVAL_BYTES = 1 << 20;
+    private static final int FIRST_VERSION_WITH_ALLOWANCE = 4;
 
     private final ReplicaJournal journal;
     private final List<EntrySample> samples = new ArrayList<>();
@@ -31,6 +32,7 @@ final class JournalScan {
     private @Nullable String incompleteReason;
     private long endPosition;
     private long lastTimestampNs;
+    private long allowanceStartNs = Long.MAX_VALUE;
 
     JournalScan(ReplicaJournal journal) {
         this.journal = journal;
@@ -80,6 +82,10 @@ final class JournalScan {
         return epochEndsNs;
     }
 
+    long getAllowanceStartNs() {
+        return allowanceStartNs;
+    }
+
     Set<Long> getListedSymbols() {
         return listedSymbols;
     }
@@ -113,6 +119,9 @@ final class JournalScan {
             epochEndsNs.add(lastTimestampNs);
         }
         lastTimestampNs = entry.getTimestampNs();
+        if (entry.getFormatVersion() >= FIRST_VERSION_WITH_ALLOWANCE) {
+            allowanceStartNs = Math.min(allowanceStartNs, lastTimestampNs);
+        }
         endPosition = entry.getEndPosition();
         epochEndPositions.put(entry.getEpoch(), endPosition);
     }

@@ -12,6 +12,7 @@ import com.wakefield.wex.checker.digest.OrderTiming.OffsetSample;
 import com.wakefield.wex.checker.digest.Promise;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
@@ -26,13 +27,18 @@ final class LateOrderVerifier {
         for (HistoryDigest history : digest.histories()) {
             OrderTiming timing = history.orderTiming();
             for (LateOrder order : timing.lateOrders()) {
+                Optional<JournalDigest> journal =
+                        findMostAdvancedJournal(digest, order.sample().partition());
                 OptionalLong delayNs = computeDelayNs(
                         order,
                         timing.offsetSamples(),
-                        findEpochEndsNs(digest, order.sample().partition()));
+                        journal.map(JournalDigest::epochEndsNs).orElse(List.of()));
+                boolean predatesAllowance = journal.isPresent()
+                        && order.minTimestampNs() < journal.get().allowanceStartNs();
+                long maxDelayNs = order.maxDelayNs() + (predatesAllowance ? 0 : order.unrecordedAllowanceNs());
                 if (delayNs.isEmpty()) {
                     untimedCount++;
-                } else if (delayNs.getAsLong() > order.maxDelayNs()) {
+                } else if (delayNs.getAsLong() > maxDelayNs) {
                     addViolation(order, delayNs.getAsLong(), findings);
                 }
             }
@@ -71,11 +77,9 @@ final class LateOrderVerifier {
                         : sample.minTimestampNs() > endNs);
     }
 
-    private static List<Long> findEpochEndsNs(Digest digest, int partition) {
+    private static Optional<JournalDigest> findMostAdvancedJournal(Digest digest, int partition) {
         return digest.journals().stream()
                 .filter(journal -> journal.partition() == partition)
-                .max(Comparator.comparing(JournalDigest::getLastEntryId))
-                .map(JournalDigest::epochEndsNs)
-                .orElse(List.of());
+                .max(Comparator.comparing(JournalDigest::getLastEntryId));
     }
 }

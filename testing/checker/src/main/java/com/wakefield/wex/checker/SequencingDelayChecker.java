@@ -152,7 +152,7 @@ final class SequencingDelayChecker implements HistoryListener {
 
     @Override
     public void onFlush(long maxTransitNs, int maxBacklogCount, long timeNs) {
-        long transitNs = Math.max(maxTransitNs, retransmissionDelayNs) + unrecordedAllowanceNs;
+        long transitNs = Math.max(maxTransitNs, retransmissionDelayNs);
         nextFlush.record(timeNs, MAX_QUEUED_NS + transitNs, maxBacklogCount);
         nextFlush = new Flush();
     }
@@ -199,14 +199,21 @@ final class SequencingDelayChecker implements HistoryListener {
         } else if (delayNs > maxDelayNs) {
             String description =
                     "request " + report.requestId() + " of session " + receivingSession + " was " + report.reportType();
-            addLateOrder(new LateOrder(description, minTimestampNs, flush.timeNs, maxDelayNs, delayNs, offset.sample));
+            addLateOrder(new LateOrder(
+                    description,
+                    minTimestampNs,
+                    flush.timeNs,
+                    maxDelayNs,
+                    unrecordedAllowanceNs,
+                    delayNs,
+                    offset.sample));
         }
     }
 
     private void addLateOrder(LateOrder order) {
         if (lateOrders.size() < MAX_LATE_ORDER_COUNT) {
             lateOrders.add(order);
-        } else {
+        } else if (order.delayNs() > order.maxDelayNs() + unrecordedAllowanceNs) {
             LateOrderVerifier.addViolation(order, order.delayNs(), findings);
         }
     }

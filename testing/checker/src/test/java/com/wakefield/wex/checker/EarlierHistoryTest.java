@@ -5,6 +5,7 @@ import static com.wakefield.wex.checker.ScriptedRun.SELLER;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.checker.ScriptedRun.Input;
 import com.wakefield.wex.checker.digest.Digest;
 import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.checker.digest.Violations;
@@ -71,6 +72,23 @@ class EarlierHistoryTest {
         assertThat(checkHistory(history)).extracting(Violations::count).containsExactly(2L);
     }
 
+    @Test
+    void shouldAddNoAllowanceBeforeTheUpgrade() {
+        processOrderAfterMs(2, 9);
+        processOrderAfterMs(3, 11);
+        int earlierInputCount = run.copyJournal().size();
+        processOrderAfterMs(4, 34);
+        List<Input> journal = run.copyJournal();
+        journal.subList(0, earlierInputCount)
+                .replaceAll(input -> new Input(input.epoch(), input.timestampNs(), input.frame(), 3));
+
+        assertThat(checkHistory(createFormat4History(), ScriptedRun.createReplicas(List.of(journal, journal, journal))))
+                .filteredOn(violations -> violations.promise() == Promise.DEADLINE)
+                .singleElement()
+                .satisfies(late ->
+                        assertThat(late.examples()).singleElement().asString().startsWith("request 3 "));
+    }
+
     private void processOrderAfterMs(long orderId, int delayMs) {
         ScriptedRun.Request order = run.sendOrder(BUYER, orderId, 100);
         run.getWriter().recordFlush(MAX_TRANSIT_NS, 1, run.getNowNs());
@@ -83,7 +101,11 @@ class EarlierHistoryTest {
     }
 
     private List<Violations> checkHistory(History history) {
-        return Checker.check(Digest.EMPTY, List.of(history), run.createReplicas(), TRANSIT_ALLOWANCE_NS, Runnable::run)
+        return checkHistory(history, run.createReplicas());
+    }
+
+    private static List<Violations> checkHistory(History history, List<ReplicaJournal> journals) {
+        return Checker.check(Digest.EMPTY, List.of(history), journals, TRANSIT_ALLOWANCE_NS, Runnable::run)
                 .violations();
     }
 }

@@ -267,7 +267,7 @@ final class ScriptedRun {
                             LogRecord.HEADER_LENGTH + input.frame().capacity())
                     .order(ByteOrder.LITTLE_ENDIAN);
             entry.putInt(LogRecord.LENGTH_OFFSET, entry.capacity())
-                    .put(LogRecord.VERSION_OFFSET, (byte) ProtocolVersion.CURRENT)
+                    .put(LogRecord.VERSION_OFFSET, (byte) input.formatVersion())
                     .putLong(LogRecord.POSITION_OFFSET, position)
                     .putLong(LogRecord.EPOCH_OFFSET, input.epoch())
                     .putLong(LogRecord.TIMESTAMP_OFFSET, input.timestampNs())
@@ -297,7 +297,11 @@ final class ScriptedRun {
         }
     }
 
-    record Input(long epoch, long timestampNs, UnsafeBuffer frame) {
+    record Input(long epoch, long timestampNs, UnsafeBuffer frame, int formatVersion) {
+        Input(long epoch, long timestampNs, UnsafeBuffer frame) {
+            this(epoch, timestampNs, frame, ProtocolVersion.CURRENT);
+        }
+
         static Input createEpochStart(long epoch) {
             return createEmpty(epoch, 0);
         }

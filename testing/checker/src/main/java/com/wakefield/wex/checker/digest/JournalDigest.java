@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param incompleteReason why the replay did not reach the end of the journal, or null if it did
  * @param entrySamples the first entry of each epoch and of each mebibyte, then the last entry
  * @param epochEndsNs the last timestamp of each epoch that another one follows
+ * @param allowanceStartNs the first timestamp from a release with a transit allowance, or {@link Long#MAX_VALUE}
  * @param checkedFeedCounts by history ID, the number of its feed digests that the replay checked
  * @param postponedDeadlineCount the catch-ups that took until after an outage of the partition
  */
@@ -19,6 +20,7 @@ public record JournalDigest(
         @Nullable String incompleteReason,
         List<EntrySample> entrySamples,
         List<Long> epochEndsNs,
+        long allowanceStartNs,
         List<StreamDigest> streams,
         Map<Long, Integer> checkedFeedCounts,
         long postponedDeadlineCount,

@@ -30,7 +30,14 @@ public record OrderTiming(long untimedCount, List<LateOrder> lateOrders, List<Of
      *
      * @param minTimestampNs the earliest time of its sequencing, on the primary's clock
      * @param sentNs the latest time of its sending, on the client's clock
+     * @param unrecordedAllowanceNs adds to {@code maxDelayNs} if a release with a transit allowance sequenced it
      */
     public record LateOrder(
-            String description, long minTimestampNs, long sentNs, long maxDelayNs, long delayNs, OffsetSample sample) {}
+            String description,
+            long minTimestampNs,
+            long sentNs,
+            long maxDelayNs,
+            long unrecordedAllowanceNs,
+            long delayNs,
+            OffsetSample sample) {}
 }

@@ -21,7 +21,7 @@ class DigestFileTest {
     void shouldKeepLateOrdersAndTheEndsOfEpochs(@TempDir Path directory) throws IOException {
         OffsetSample sample = new OffsetSample(1, 2, 3, -4);
         OrderTiming timing =
-                new OrderTiming(5, List.of(new LateOrder("request 6", 7, 8, 9, 10, sample)), List.of(sample));
+                new OrderTiming(5, List.of(new LateOrder("request 6", 7, 8, 9, 12, 10, sample)), List.of(sample));
         Digest expected = new Digest(
                 List.of(new HistoryDigest(
                         "history",
@@ -38,7 +38,7 @@ class DigestFileTest {
                         List.of(),
                         List.of())),
                 List.of(new JournalDigest(
-                        "replica", 1, null, List.of(), List.of(11L), List.of(), Map.of(), 0, List.of())));
+                        "replica", 1, null, List.of(), List.of(11L), 13, List.of(), Map.of(), 0, List.of())));
         Path file = directory.resolve("digest");
 
         DigestFile.write(file, expected);
