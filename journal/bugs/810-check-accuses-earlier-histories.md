@@ -12,4 +12,4 @@ Status: fixed.
 
 **Test.** `EarlierHistoryTest`.
 
-**Cost.** Such a history does not say which release served it. So one that was recorded before the upgrade gets the allowance too; its own release's `wex check` still applies the 5 ms alone.
+**Cost.** One that was recorded before the upgrade got the allowance too, until [bug 1221](1221-check-allows-earlier-histories-too-much.md).

@@ -10,3 +10,8 @@ test=checker.SequencingDelayTest#shouldTimeAnOrderByTheClockOfANewPrimaryThatIsA
 test=checker.FeedPromisesTest#shouldPostponeADeadlineByExactlyTheUnreadTime \
   define_mutation blame-the-feed-for-unread-time FeedDigester \
   'unreadNs += durationNs;' ''
+
+# Recoveries
+test=checker.RecoveryLossTest#shouldReportOnlyTheLossOfAVoidReportAndBook \
+  define_mutation compare-a-void-book-with-the-halts JournalDigester \
+  'if (!isInRecoveryEntry)' 'if (true)'

@@ -18,6 +18,7 @@ import com.wakefield.wex.checker.reference.ReferenceBook;
 import com.wakefield.wex.checker.reference.ReferenceExchange;
 import com.wakefield.wex.protocol.Frame;
 import com.wakefield.wex.protocol.LogRecord;
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.attribute.AttributeDecoder;
 import com.wakefield.wex.protocol.codec.AuctionRulesInputDecoder;
 import com.wakefield.wex.protocol.codec.AuctionStepInputDecoder;
@@ -75,6 +76,8 @@ final class JournalDigester {
     private final AttributeDecoder attributes = new AttributeDecoder();
     private final OrderInputDecoder orderDecoder = new OrderInputDecoder();
     private final ReferenceExchange exchange = new ReferenceExchange(this::onReport);
+    private int lastRecoveryNumber;
+    private boolean isInRecoveryEntry;
 
     /** The replay checks the feeds of {@code histories}, and adds checkpoints where their streams start and end. */
     private JournalDigester(
@@ -176,7 +179,12 @@ final class JournalDigester {
     }
 
     private void onEntry(LogRecord entry) {
+        // A recovery's halt precedes the move of the sequences, so it repeats the sequence of a void book.
+        int recoveryNumber = Recoveries.getRecoveryNumber(entry.getEpoch());
+        isInRecoveryEntry = recoveryNumber > lastRecoveryNumber && entry.getPosition() > 0;
+        lastRecoveryNumber = recoveryNumber;
         entry.forEachInput(frame, this::onInput);
+        checkChangedFeeds(entry.getTimestampNs());
         List<JournalScan> prefixes = pendingPrefixes.remove(scan.getLastEntry());
         if (prefixes != null) {
             prefixes.forEach(prefix -> streamsByJournal.put(prefix, buildStreams()));
@@ -208,16 +216,22 @@ final class JournalDigester {
         } else if (input.getType() == ReferencePriceInputDecoder.TEMPLATE_ID) {
             addChangedFeed(input.decode(new ReferencePriceInputDecoder()).symbol());
         }
-        for (FeedVerifier feed : changedFeeds) {
-            feed.onInputEnd(timestampNs);
+        if (!isInRecoveryEntry) {
+            checkChangedFeeds(timestampNs);
         }
-        changedFeeds.clear();
         if (input.getType() == LoginInputDecoder.TEMPLATE_ID) {
             // A history that this replay was not given most likely starts at a login.
             getSession(input.decode(new LoginInputDecoder()).session()).hasher.addCheckpoint();
         } else if (input.getType() == SymbolRulesInputDecoder.TEMPLATE_ID) {
             addFeedVerifier(input.decode(new SymbolRulesInputDecoder()).symbol());
         }
+    }
+
+    private void checkChangedFeeds(long timestampNs) {
+        for (FeedVerifier feed : changedFeeds) {
+            feed.onInputEnd(timestampNs);
+        }
+        changedFeeds.clear();
     }
 
     private void addChangedFeed(long symbol) {

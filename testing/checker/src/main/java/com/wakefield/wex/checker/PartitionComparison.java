@@ -73,6 +73,16 @@ final class PartitionComparison {
 
     /** Checks one received stream, and returns how many of its reports lie outside the journal's checkpoints. */
     long compareStream(StreamDigest received) {
+        StreamDigest expected = mostAdvanced.getStream(received.id());
+        long rangeEnd = expected.findRangeEnd(received.getLastSequence());
+        if (rangeEnd < Math.min(received.getLastSequence(), expected.getLastSequence())) {
+            StreamComparison surviving = StreamComparison.compareStreams(received, expected);
+            if (surviving.outcome() == Outcome.EQUAL) {
+                findings.addViolation(Promise.RECOVERY_LOSS, describeLoss(received));
+                return Math.max(0, rangeEnd - received.getStartSequence())
+                        - (surviving.lastSequence() - surviving.startSequence());
+            }
+        }
         List<Replica> holders = replicas.stream()
                 .filter(replica -> replica.containsStream(received))
                 .toList();

@@ -75,8 +75,8 @@ class JournalPromisesTest {
         lagging.add(recovery);
         saved.add(recovery);
 
-        assertViolates(checkJournals(List.of(lagging, lagging, lagging)), Promise.DURABILITY);
-        assertViolates(checkOnSeparateHosts(List.of(lagging, lagging, lagging)), Promise.DURABILITY);
+        assertViolates(checkJournals(List.of(lagging, lagging, lagging)), Promise.RECOVERY_LOSS);
+        assertViolates(checkOnSeparateHosts(List.of(lagging, lagging, lagging)), Promise.RECOVERY_LOSS);
         assertClean(checkJournals(List.of(saved, saved, saved)));
         assertClean(checkOnSeparateHosts(List.of(saved, saved, saved)));
     }

@@ -3,6 +3,7 @@ package com.wakefield.wex.checker.digest;
 /** The promises that the checker verifies. */
 public enum Promise {
     DURABILITY("every report follows from inputs in two journals"),
+    RECOVERY_LOSS("no recovery voids a report or book that was received"),
     REPLICA_AGREEMENT("replicas agree on their common entries"),
     SINGLE_EFFECT("no order ID takes effect twice"),
     FINAL_REFUSAL("a busy or rejected order ID never takes effect"),

@@ -4,6 +4,7 @@ import com.wakefield.wex.checker.digest.FeedObservations.BookGroup;
 import com.wakefield.wex.checker.digest.Findings;
 import com.wakefield.wex.checker.digest.Promise;
 import com.wakefield.wex.checker.reference.ReferenceBook;
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.Symbols;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -56,6 +57,10 @@ final class TrueBooks {
         for (; !isComplete() && sequences[recordedCount] <= book.getSymbolSequence(); recordedCount++) {
             if (sequences[recordedCount] == book.getSymbolSequence()) {
                 digests[recordedCount] = book.computeDigest(depth);
+            } else if (Recoveries.getRecoveryNumber(sequences[recordedCount])
+                    < Recoveries.getRecoveryNumber(book.getSymbolSequence())) {
+                skippedIndexes.set(recordedCount);
+                findings.addViolation(Promise.RECOVERY_LOSS, describeBook(sequences[recordedCount] + " is void"));
             } else {
                 skippedIndexes.set(recordedCount);
                 addViolation(
@@ -103,7 +108,10 @@ final class TrueBooks {
     }
 
     private void addViolation(Findings findings, String sequenceAndProblem) {
-        findings.addViolation(
-                Promise.FEED_BOOKS, "a book of " + Symbols.decode(symbol) + " at symbolSequence " + sequenceAndProblem);
+        findings.addViolation(Promise.FEED_BOOKS, describeBook(sequenceAndProblem));
+    }
+
+    private String describeBook(String sequenceAndProblem) {
+        return "a book of " + Symbols.decode(symbol) + " at symbolSequence " + sequenceAndProblem;
     }
 }
