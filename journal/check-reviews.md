@@ -616,27 +616,71 @@ Models that had written none of these changes read each existing test, planted b
 | `NextDayPlanTest`'s case of renames became `ShortSaleInheritanceTest` | As strict for chains. Nothing asserts directly that a symbol outside them keeps its name |
 | `EarlierClientTest` has a shorter cut; `CatchUpTest` loses bug 610's expected failure | Stricter |
 
-Not reviewed: the changes that answered these reviews, the timeouts of [bug 966](bugs/966-warm-up-tests-time-out.md), the repeats of [bug 991](bugs/991-tests-give-up-on-busy.md), and the additions to the tests of inquiries and the console.
+### The answers to these reviews
+
+A model that had written none of them read these changes, and those of the next two sections. It ran only what a row says.
+
+| Change | Verdict |
+|---|---|
+| `MaintenanceIT`'s subscriber, `ClientScenarioTest`'s full sockets, `SimulatedOperator`'s steps, the members' refusal as in use | Each closes the gap that was found |
+| `PreparedFork` still had no planted bug | `apply-the-fork-of-an-abandoned-promotion` is new. Run: caught |
+| [Bug 966](bugs/966-warm-up-tests-time-out.md): ten minutes for the first reports; `WarmUpIT` accepts a warm-up of 0 reports | The unit tests still require reports. `WarmUpIT` shows only that a node runs its warm-up, and the classes that it loads |
+| [Bug 991](bugs/991-tests-give-up-on-busy.md): an order is repeated for two minutes | **Weaker, and required.** Only `BUSY` is repeated, which has no effect. Simulated tests still require an acceptance within 4 ms |
+| The additions to the tests of inquiries and the console | Only new assertions. The inquiries raced a 5 s limit; see [below](#tests-that-raced-a-stall) |
 
 ## Changes with the surge's speed work
 
-None of these has had an independent review yet.
-
-| Change | Its author's reason |
+| Change | Verdict |
 |---|---|
-| `wex check` has the stricter rules of [bug 903](bugs/903-check-excuses-too-much.md). A row of `FeedPromisesTest` with 3 s of unread time now fails by design | Stricter. `--no-speed-limits` and the system tests' `expectSafeHistory` leave the new `CANCEL_WAIT` out |
-| `wex check` compares histories of the first three releases without attributes, and allows their orders 35 ms instead of 10 | **Weaker** for one that was recorded before an upgrade: a history does not name the release that served it |
-| `QueueLimitIT` no longer counts the refusals of a timed load; a new case sends 100 orders to stopped nodes | Exact, and independent of the host's speed |
-| `MaintenanceIT` asserts a handover by the epoch. `RecoveryIT` and `InterruptedCommandsIT` show that they reached their fault | An automatic handover could restore the first primary |
-| `RunningClockTest` counts a long step by its CPU time. `DeadlineTest` and `OrderAgeTest` model a pause as a preemption | The same durations and assertions |
-| `FlushPolicyTest` lets a link beside many busy sessions wait 0.22 ms. The new `FlushOrderTest`'s bound went from 2 to 3 ms with the retuned policy | The assertion of an immediate write moved to a case with few sessions |
-| `SimulatedSurge` spreads its sessions over both gateways | `WarmUpCoverageTest` depended on a chance change of an idle gateway's source |
-| `OutputLogTest`: a search no longer forces deferred records to be written | It reads them from memory |
-| `RestoreScenario` skips no ID. `PromotionCampaignTest` allows a refusal only while the other site has an accepted, unstored commit | Stricter; two of 450 seeds failed without the second rule |
-| `AdminCommandsIT` uses the printed order IDs | It failed once after a `BUSY` |
-| Several planted bugs quote the changed code, and `resend-a-closed-login` names a new test | Another fix also covers its former test |
-| `NextDayDeliveryIT` expects a wait for members that read nothing; the unit tests of the 9 s rule went with it | [Bug 1200](bugs/1200-next-day-abandons-slow-reader.md) |
-| `ConsoleSessionTest` runs in simulated time. `ExampleIT` repeats its load until enough symbols have filled | The same assertions, without a dependence on the host's speed |
-| `CheckAllowanceIT` uses an allowance of 5 s, and a new case of `DeadlineTest` checks the exact sum | It needed a round trip under 5 ms |
-| `RecoverPartitionIT` repeats an order for two minutes instead of ten times. `FuzzTargetsTest` allows 20 minutes instead of 2 | As in [bug 991](bugs/991-tests-give-up-on-busy.md); the timeout only detects an endless loop |
-| `FirstOrderIT` is unchanged | Only real sockets show a gateway that dates orders early. With four runnable threads per CPU, 14 of 14 first orders were accepted |
+| The rules of [bug 903](bugs/903-check-excuses-too-much.md) | Stricter, and each has a broken history in its test. The row with 3 s of unread time now has 1,010 ms, and a new case requires the failure at 3 s |
+| `--no-speed-limits`, `expectSafeHistory` and `RecoveryIT` leave `CANCEL_WAIT` out | As strict as before that rule, but no simulated run could fail it either. Fixed: [bug 1222](bugs/1222-simulator-does-not-bound-cancels.md) |
+| Histories of the first three releases are compared without attributes | Required. `EarlierHistoryTest` catches a wrong fixed field, and missing attributes in a later format |
+| Their orders get 35 ms instead of 10 | **Weaker.** Fixed: [bug 1221](bugs/1221-check-allows-earlier-histories-too-much.md) |
+| `QueueLimitIT` sends 100 orders to stopped nodes instead of counting refusals | Stricter, but it raced a stall |
+| `MaintenanceIT`, `RecoveryIT` and `InterruptedCommandsIT` show that they reached their fault | Stricter. `RecoveryIT` then raced its load's 12 s |
+| `RunningClockTest`, `DeadlineTest` and `OrderAgeTest` tell work from a preemption | Stricter: a long step of work now counts in full, which a new planted bug covers |
+| `FlushPolicyTest` lets a link beside many busy sessions wait; `FlushOrderTest`'s new bound went from 2 to 3 ms | **Weaker, and required** by the policy. The wait is bounded. Run: `rank-writes-by-total-wait` is still caught at 3 ms |
+| `SimulatedSurge` uses both gateways; `AdminCommandsIT` uses the printed IDs; `ConsoleSessionTest` is simulated | The same assertions |
+| `OutputLogTest`: a search writes nothing | Stricter: it must read every record. The write on request has its own case |
+| `RestoreScenario` skips no ID | Stricter |
+| `PromotionCampaignTest` allows one refusal | Weaker than its first form, and narrow: only while the other site has accepted its commit, and that site must then be promoted |
+| Planted bugs quote changed code, or name other tests | The same bugs. Run: `resend-a-closed-login` is caught |
+| `NextDayDeliveryIT` expects a wait for members that read nothing | It follows [bug 1200](bugs/1200-next-day-abandons-slow-reader.md). Its FIX reader alone causes the first failure; the native one shows only in the list of what is discarded |
+| `ExampleIT` repeats its load | The same positions. On a slow host, its kills can follow the load |
+| `CheckAllowanceIT` uses 5 s; `DeadlineTest` has the exact sum | As strict together |
+| `RecoverPartitionIT` repeats for two minutes; `FuzzTargetsTest` has 20 | As bug 991. A slow input is no longer noticed, only an endless loop |
+
+## The last fixes of 0.5.0
+
+| Change | Verdict |
+|---|---|
+| `SideMassCancelTest` is split; `HeldCancelTest` runs the new path | As strict: every earlier assertion runs on an upgraded day. The held cancels of such a day are no longer tested |
+| `RandomJournal` gives a third of its mass cancels a side mask; the reference book follows | As strict. Those lose their other flags |
+| `OfficialPricesTest` | It asserted the cause of bug 1185. `ClosingFilesIT` and `TradingStatusTest` have its changes after the close |
+| `MarketMonitorTest`, the gateway's `InquiryTest`, `ConsoleIT` | Stricter: they expect no member's name |
+| `DeliveryWaitTest` and `ReaderProgressTest` lose the cases of the 9 s rule | That rule is gone |
+| `FillOrKillDebtTest`, `LimitsTest`: the other session is the same member's | It follows bug 1128, and a new case bounds other members |
+| `EarlierClientTest`: a refusal in an outage is `UNAVAILABLE` | Stricter: the expected failures of bugs 14 and 62 are gone, and both answers have time limits |
+| `FixStateTest`, `VoidFillTest`, `ConfigPollerTest`, `OrderTrackerTest`, `ResumeAfterRestoreTest`, `StaleEntryTest`, `MigrationIT` | A longer text, or helpers; the same assertions |
+
+### Earlier loosened tests
+
+| Test | Now |
+|---|---|
+| `shouldAddTheWaitsOfAllStages` | It runs with jitter again, with a bound that adds the jitter's 100 µs |
+| The FIX `FloodTest` | All reports must have arrived 20 ms after the flood, instead of 2 s |
+| `ReleasedClientIT` | It runs the libraries of all four releases |
+| `OverloadTest`'s 26,692 orders | Kept: it is the earlier 8,192 plus the 256 KiB by which a primary may lag by design |
+| `computeApplyLength` | Each branch has a planted bug, and the test compares every iteration with the formula. Run: both are caught |
+
+### Tests that raced a stall
+
+The reviewer made these changes, and those of bugs 1220 to 1222, so they have had no independent review.
+
+| Race | Change |
+|---|---|
+| `wex order` gives up after 10 s | An order command that must succeed gets two minutes |
+| `wex book` waits 10 s, and an inquiry 5 s for a gateway or FIX shard | One that must succeed is repeated after exactly that error |
+| `RecoveryIT`'s load could end before the kill | It repeats the load and the kill, and checks all histories |
+| `QueueLimitIT` measured its stop from a stale time, and could resume the nodes just after its write | It counts 20 steps of 100 ms |
+| `JournalPromisesTest` expects `RECOVERY_LOSS` for a void report | [Bug 1220](bugs/1220-check-mistakes-void-reports.md); the check still fails |
