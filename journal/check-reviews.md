@@ -661,6 +661,7 @@ A model that had written none of them read these changes, and those of the next 
 | `DeliveryWaitTest` and `ReaderProgressTest` lose the cases of the 9 s rule | That rule is gone |
 | `FillOrKillDebtTest`, `LimitsTest`: the other session is the same member's | It follows bug 1128, and a new case bounds other members |
 | `EarlierClientTest`: a refusal in an outage is `UNAVAILABLE` | Stricter: the expected failures of bugs 14 and 62 are gone, and both answers have time limits |
+| `ReferenceDataTest` has another expected failure of bug 848 | The earlier one passes with its bound. Run with and without escape analysis: 3.7 and 75 MB against 16.8 |
 | `FixStateTest`, `VoidFillTest`, `ConfigPollerTest`, `OrderTrackerTest`, `ResumeAfterRestoreTest`, `StaleEntryTest`, `MigrationIT` | A longer text, or helpers; the same assertions |
 
 ### Earlier loosened tests
@@ -683,4 +684,5 @@ The reviewer made these changes, and those of bugs 1220 to 1222, so they have ha
 | `wex book` waits 10 s, and an inquiry 5 s for a gateway or FIX shard | One that must succeed is repeated after exactly that error |
 | `RecoveryIT`'s load could end before the kill | It repeats the load and the kill, and checks all histories |
 | `QueueLimitIT` measured its stop from a stale time, and could resume the nodes just after its write | It counts 20 steps of 100 ms |
+| Two planted bugs were caught only by chance | New tests reach them by construction: one pauses the gateway until the cache has overflowed, and one delays the primary's last order |
 | `JournalPromisesTest` expects `RECOVERY_LOSS` for a void report | [Bug 1220](bugs/1220-check-mistakes-void-reports.md); the check still fails |

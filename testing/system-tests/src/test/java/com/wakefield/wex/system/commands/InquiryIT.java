@@ -60,7 +60,7 @@ class InquiryIT extends SystemTestBase {
                 .expectFailure("'ten' must be like");
 
         runWex("admin restart --dir D --kind gateway");
-        assertThat(startWex("admin find-order --dir D --member member-1 --order-id " + orderId)
+        assertThat(runUntilServed("admin find-order --dir D --member member-1 --order-id " + orderId)
                         .expectPartialAnswer())
                 .contains("accepted");
 
