@@ -662,6 +662,8 @@ A model that had written none of them read these changes, and those of the next 
 | `FillOrKillDebtTest`, `LimitsTest`: the other session is the same member's | It follows bug 1128, and a new case bounds other members |
 | `EarlierClientTest`: a refusal in an outage is `UNAVAILABLE` | Stricter: the expected failures of bugs 14 and 62 are gone, and both answers have time limits |
 | `ReferenceDataTest` has another expected failure of bug 848 | The earlier one passes with its bound. Run with and without escape analysis: 3.7 and 75 MB against 16.8 |
+| `wex check` names unread shards, feeds and journals, and an election after the run excuses no book | Stricter. `HistoryCommandsTest` and `FeedPromisesTest` have the broken cases |
+| `NodePlannerTest` expects more relays | It states the plan, which changed |
 | `FixStateTest`, `VoidFillTest`, `ConfigPollerTest`, `OrderTrackerTest`, `ResumeAfterRestoreTest`, `StaleEntryTest`, `MigrationIT` | A longer text, or helpers; the same assertions |
 
 ### Earlier loosened tests
@@ -676,7 +678,7 @@ A model that had written none of them read these changes, and those of the next 
 
 ### Tests that raced a stall
 
-The reviewer made these changes, and those of bugs 1220 to 1222, so they have had no independent review.
+The reviewer made these changes, and those of bugs 1220 to 1224, so they have had no independent review.
 
 | Race | Change |
 |---|---|

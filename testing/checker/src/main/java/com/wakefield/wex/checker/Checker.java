@@ -46,7 +46,8 @@ public final class Checker {
                 TimeUnit.NANOSECONDS.toMillis(digest.histories().stream()
                         .mapToLong(HistoryDigest::pausedNs)
                         .sum()));
-        findings.addOmission(
+        findings.addUnreadData(
+                "deadlines",
                 "deadlines of orders whose arrival at the exchange is unknown",
                 digest.histories().stream()
                         .mapToLong(history -> history.orderTiming().untimedCount())

@@ -43,7 +43,8 @@ final class LateOrderVerifier {
                 }
             }
         }
-        findings.addOmission("deadlines of orders whose primary has no known clock offset", untimedCount);
+        findings.addUnreadData(
+                "deadlines", "deadlines of orders whose primary has no known clock offset", untimedCount);
     }
 
     static void addViolation(LateOrder order, long delayNs, Findings findings) {

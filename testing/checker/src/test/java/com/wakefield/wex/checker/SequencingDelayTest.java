@@ -124,6 +124,7 @@ class SequencingDelayTest {
         assertThat(run.checkWithJournals().violations()).isEmpty();
         assertThat(run.checkWithJournals().omissions())
                 .contains("deadlines of orders whose arrival at the exchange is unknown: 1");
+        assertThat(run.checkWithJournals().toString()).contains("Timing: clean, but some deadlines are unchecked");
     }
 
     @Test
