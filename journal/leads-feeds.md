@@ -17,6 +17,7 @@ Those that proved true are bugs 1120 to 1133.
 | A new auction collar changes the imbalance without an event | True until bug 780: `AuctionRulesTest.shouldAdvanceTheSequenceWheneverTheImbalanceChangesWithoutAnOrder` |
 | ITCH keeps removed bands after a closed market or a delisting | Bug 782's fix acts at every trading state `T`, whatever preceded it |
 | A repeated `subscribe` postpones the rejection of a foreign sequence | Since bug 788, a repeat of the same request keeps its time |
+| A datagram subscriber stays paced after its listener was slow for a while | Bug 784's fix covers it: a real subscriber was current after 0.4 s in four of four rounds, against 1.2 s before |
 | MoldUDP64 ignores requests with a session's earlier name | By design: a request cannot be told that its messages have survived. Every packet has the new name, under which the reader starts again |
 | A multicast leaves through the wrong interface | In a network namespace with two interfaces and the default route on the first, a relay on the second sent 4,025 packets through that one, from its address and without a gap, and none through the first |
 | Nasdaq sends a cross without shares for every symbol, and wex does not | True, and left out: the manual states that `Q` follows an auction's last trade |

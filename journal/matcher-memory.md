@@ -51,5 +51,5 @@ The comparison was repeated after the side masks of mass cancels and the members
 | 2 million in 2,000 books | 1 | 0.90, 0.93, 1.08 |
 | 2 million in one book | 32 | 0.66, 0.68, 0.72 |
 
-Separate JMH processes varied too much on that host to compare: from 0.45 to 1.38, with errors of up to the whole figure. It was also too crowded to confirm the opening within a second. On 11 CPUs, `benchmarks/opening` took 1,804 ms for 1.84 million fills, and checked clean.
+Separate JMH processes varied too much on that host to compare: from 0.45 to 1.38, with errors of up to the whole figure. It was also too crowded to confirm the opening within a second. On 11 CPUs, `benchmarks/opening` took 1,804 ms for 1.84 million fills, and checked clean, and 1,217 ms for 1.98 million, unchecked, at a load average of 50 to 100.
 At load averages of 190 to 270, it took 2,795 ms for 0.83 million, and c99d415 3,190 ms for 1.23 million.
