@@ -663,6 +663,7 @@ A model that had written none of them read these changes, and those of the next 
 | `EarlierClientTest`: a refusal in an outage is `UNAVAILABLE` | Stricter: the expected failures of bugs 14 and 62 are gone, and both answers have time limits |
 | `ReferenceDataTest` has another expected failure of bug 848 | The earlier one passes with its bound. Run with and without escape analysis: 3.7 and 75 MB against 16.8 |
 | `wex check` names unread shards, feeds and journals, and an election after the run excuses no book | Stricter. `HistoryCommandsTest` and `FeedPromisesTest` have the broken cases |
+| `GatewayQueryTest` no longer expects FIX sessions to return to a restarted gateway | That return was undone. The new case requires that they keep their logins |
 | `NodePlannerTest` expects more relays | It states the plan, which changed |
 | `FixStateTest`, `VoidFillTest`, `ConfigPollerTest`, `OrderTrackerTest`, `ResumeAfterRestoreTest`, `StaleEntryTest`, `MigrationIT` | A longer text, or helpers; the same assertions |
 
