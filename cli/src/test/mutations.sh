@@ -24,4 +24,7 @@ test=simulator.site.PromotionOverlapTest#shouldNotCommitAfterASwitchBack \
   'conflict = oldSite.abortPromotion();' 'conflict = Optional.empty();'
 test=simulator.site.PromotionLossTest#shouldTradeOnWhenTheOldSiteReturnsWithItsOwnBeginningOfTheDay \
   define_mutation follow-with-another-beginning-of-the-day SiteData \
-  'isStandby ? storedNumber != firstRecoveryNumber :' 'isStandby ? false :'
+  'directory.moveLostDay(identity.day(), lostHistories);' ''
+test=simulator.site.PromotionLossTest#shouldTradeOnWhenTheOldSiteReturnsWithItsOwnBeginningOfTheDay \
+  define_mutation activate-without-the-fork PreparedFork \
+  'generation == site.generation() && site.wasActive()' 'false'

@@ -1,5 +1,7 @@
 package com.wakefield.wex.cli.backup;
 
+import com.wakefield.wex.transport.disk.Disk;
+import com.wakefield.wex.replication.metadata.ForkTimeFile;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigFiles;
@@ -64,14 +66,17 @@ record Restore(BackupDirectory backup, RestoreTarget target, ClusterFile cluster
     private void writeReplicas(ClusterDirectory cluster, ClusterConfig config, OperatorFork fork, Instant now) {
         ReplicaRestore restore =
                 new ReplicaRestore(config, LogSizes.DEFAULTS, fork, Instant.EPOCH.until(now, ChronoUnit.NANOS));
+        LostHistories lostHistories = LostHistories.read(target.path().resolve(LostHistories.FILE_NAME));
         for (List<NodeConfig> replicas : config.listReplicaSets()) {
             for (NodeConfig replica : replicas) {
+                Disk dataDisk = new FileSystemDisk(cluster.getDataRoot()).openSubdirectory(replica.name());
                 restore.writeReplica(
                         replica,
                         new FileSystemDisk(backup.path().resolve(config.getReplicaSetName(replica))),
-                        new FileSystemDisk(cluster.getDataRoot()).openSubdirectory(replica.name()),
+dataDisk,
                         new FileSystemDisk(cluster.path())
                                 .openSubdirectory(ClusterDirectory.START_RECORD_DIRECTORY_NAME));
+                new ForkTimeFile(dataDisk).writeTime(lostHistories);
             }
         }
     }

@@ -107,10 +107,7 @@ public final class ReplaceCommand extends TopologyCommand {
         return directory.getNodes().stream()
                 .filter(node -> node.kind() == NodeKind.REPLICA)
                 .filter(replica -> new ReplicaDirectories(
-                                getDataRoot(directory),
-                                List.of(replica),
-                                new DataIdentity(
-                                        directory.readDay(), ClusterConfig.formatPartitionName(replica.partition())))
+directory, getDataRoot(directory), List.of(replica), ClusterConfig.formatPartitionName(replica.partition()))
                         .hasPendingSource(directory))
                 .toList();
     }

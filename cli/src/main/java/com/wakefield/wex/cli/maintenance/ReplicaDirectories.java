@@ -1,5 +1,7 @@
 package com.wakefield.wex.cli.maintenance;
 
+import com.wakefield.wex.config.market.LostHistories;
+import com.wakefield.wex.replication.metadata.ForkTimeFile;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.cluster.NodeKind;
@@ -48,9 +50,13 @@ import org.jspecify.annotations.Nullable;
  * <p>The name of a kept directory recurs on other days. So a file in it, and one in its replacement, name the day and
  * the plan.
  */
-record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity identity) {
+record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity identity, LostHistories lostHistories) {
     private static final String KEPT_MARKER_NAME = "replaced-by.txt";
     private static final String REPLACEMENT_MARKER_NAME = "recovery.txt";
+
+    ReplicaDirectories(ClusterDirectory cluster, Path dataRoot, List<NodeConfig> replicas, String setName) {
+        this(dataRoot, replicas, new DataIdentity(cluster.readDay(), setName), LostHistories.read(cluster.path().resolve(LostHistories.FILE_NAME)));
+    }
 
     /** Returns the directories of those of {@code replicas}, the set {@code setName}, that are on this host. */
     static ReplicaDirectories findLocal(
@@ -65,7 +71,7 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity
             throw new IllegalArgumentException(root + " has no data directory of " + NodeConfig.formatNames(replicas)
                     + "; run the command on their hosts, with the --data-root of 'wex node'");
         }
-        return new ReplicaDirectories(root, localReplicas, new DataIdentity(cluster.readDay(), setName));
+        return new ReplicaDirectories(cluster, root, localReplicas, setName);
     }
 
     /** Stops the replicas. Closing the result lets a supervisor start them again. */
@@ -196,7 +202,7 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity
         return new FileSystemDisk(cluster.path()).findSubdirectory(ClusterDirectory.START_RECORD_DIRECTORY_NAME);
     }
 
-    /** A journal of another day, partition or cluster must never become the source. */
+    /** A journal of another day, partition or cluster, or of a lost beginning of this day, must never become the source. */
     private JournalSummary readJournal(Path directory) {
         return Files.isDirectory(directory) && isOwnData(new FileSystemDisk(directory))
                 ? JournalSummary.read(new FileSystemDisk(directory), LogSizes.DEFAULTS)
@@ -212,7 +218,7 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity
                                 ? ReplicaNode::findJournalOrigin
                                 : FixGatewayNode::findJournalOrigin)
                 .orElse(identity)
-                .equals(identity);
+                .equals(identity) && !new ForkTimeFile(disk).isOfLostDay(identity.day(), lostHistories);
     }
 
     private boolean isReplaced(NodeConfig replica, RecoveryPlan plan) {
@@ -283,6 +289,7 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity
         IoUtil.delete(getReplacement(replica).toFile(), false);
         DiskTree replacement = new FileSystemDisk(dataRoot).openSubdirectory(getName(getReplacement(replica)));
         DataDirectory.assignIdentity(replacement, identity, LogSizes.DEFAULTS);
+        new ForkTimeFile(replacement).writeTime(lostHistories);
         DataDirectory.requireRecovery(replacement, plan.recoveryNumber());
         if (replica.name().equals(plan.sourceName())) {
             StoredLogs.copyPrefix(new FileSystemDisk(directory), replacement, LogSizes.DEFAULTS, keptPosition);

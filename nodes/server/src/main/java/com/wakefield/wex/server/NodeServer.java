@@ -127,18 +127,14 @@ public final class NodeServer {
     }
 
     private void prepareDataDirectory(ConfigVersion version, NodeConfig node) {
-        DataDirectory directory = openDataDirectory(version.directory());
-        DataIdentity identity = DataIdentity.forNode(version.config(), node);
-        recordDataRoot(version.directory(), identity.day());
-        switch (node.kind()) {
-            case REPLICA -> directory.prepareForReplica(identity, ReplicaNode::findJournalOrigin);
-            case FIX_GATEWAY -> directory.prepareForReplica(identity, FixGatewayNode::findJournalOrigin);
-            case PUBLISHER -> SiteData.preparePublisherDirectory(directory, version, identity);
-            default -> directory.prepareForDerivedData(identity);
-        }
-        if (node.kind().isReplicated()) {
-            SiteData.prepareDirectory(directory, version, new SystemClock().getWallClockNs());
-        }
+        ClusterDirectory directory = version.directory();
+        recordDataRoot(directory, version.config().day());
+        SiteData.prepareFiles(
+                openDataDirectory(directory),
+                () -> new FileSystemDisk(directory.path()).openSubdirectory(ClusterDirectory.START_RECORD_DIRECTORY_NAME),
+                version,
+                node,
+                new SystemClock().getWallClockNs());
     }
 
     /**

@@ -100,7 +100,7 @@ public abstract class AdminSubcommand implements Callable<Integer> {
         return false;
     }
 
-    /** Returns whether the command updates a copy of the directory that is still on an earlier day, and then runs. */
+    /** Returns whether the command updates a copy of the directory that is on an earlier or a lost day, and then runs. */
     protected boolean acceptsLaterDay() {
         return false;
     }
@@ -226,6 +226,6 @@ public abstract class AdminSubcommand implements Callable<Integer> {
         if (tradingDay != null) {
             return clusterDay.tradingDay() == tradingDay;
         }
-        return clusterDay.equals(localDay) || (acceptsLaterDay() && localDay.precedes(clusterDay));
+        return clusterDay.equals(localDay) || (acceptsLaterDay() && localDay.clusterId() == clusterDay.clusterId());
     }
 }

@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 public record LostHistories(List<LostHistory> rows) {
     public static final String FILE_NAME = "lost-history.csv";
 
-    private static final List<String> COLUMNS = List.of("date", "day_counter", "recovery_number");
+    private static final List<String> COLUMNS = List.of("date", "day_counter", "recovery_number", "time_ms");
 
     /** Reads the optional {@code file}. */
     public static LostHistories read(Path file) {
@@ -31,18 +31,33 @@ public record LostHistories(List<LostHistory> rows) {
 
     /** Returns {@code files} with {@code row} as the last row. */
     public static ConfigFiles appendRow(ConfigFiles files, LostHistory row) {
-        List<LostHistory> rows = new ArrayList<>(parse(files).rows);
-        rows.add(row);
+        LostHistories earlier = parse(files);
+        long timeMs = Math.max(row.timeMs(), earlier.findLastTimeMs() + 1);
+        List<LostHistory> rows = new ArrayList<>(earlier.rows);
+        rows.add(new LostHistory(row.date(), row.dayCounter(), row.recoveryNumber(), timeMs));
         Map<String, String> texts = new HashMap<>(files.textsByName());
         texts.put(
                 FILE_NAME,
-                CsvText.format(COLUMNS, rows, lost -> List.of(lost.date(), lost.dayCounter(), lost.recoveryNumber())));
+                CsvText.format(COLUMNS, rows, lost -> List.of(lost.date(), lost.dayCounter(), lost.recoveryNumber(), lost.timeMs())));
         return new ConfigFiles(files.revision(), texts);
     }
 
     /** Returns whether a fork has continued {@code day} itself. */
     public boolean includesDay(ClusterDay day) {
         return rows.stream().anyMatch(row -> row.dayCounter() == day.dayCounter());
+    }
+
+    /** Returns the time of the last fork, or 0. */
+    public long findLastTimeMs() {
+        return rows.stream().mapToLong(LostHistory::timeMs).reduce(0, Math::max);
+    }
+
+    /** Returns the time of the last fork of a day before {@code day}, or 0. */
+    public long findLastTimeMsBefore(ClusterDay day) {
+        return rows.stream()
+                .filter(row -> row.dayCounter() < day.dayCounter())
+                .mapToLong(LostHistory::timeMs)
+                .reduce(0, Math::max);
     }
 
     /** Returns the recovery number, the day's first included, below which a copy of {@code day} is void. */
@@ -83,7 +98,8 @@ public record LostHistories(List<LostHistory> rows) {
                 rows.add(new LostHistory(
                         csv.getInt(csv.findColumn("date"), 1970_01_01, 9999_12_31),
                         csv.getInt(csv.findColumn("day_counter"), 0, Integer.MAX_VALUE),
-                        csv.getInt(csv.findColumn("recovery_number"), 1, LostHistory.MAX_RECOVERY_NUMBER)));
+                        csv.getInt(csv.findColumn("recovery_number"), 1, LostHistory.MAX_RECOVERY_NUMBER),
+ csv.getLong(csv.findColumn("time_ms"), 1, Long.MAX_VALUE)));
             }
         }
         return new LostHistories(rows);

@@ -13,8 +13,9 @@ import java.time.format.DateTimeFormatter;
  * @param date YYYYMMDD by the clock, in the exchange's time zone
  * @param dayCounter that of the day which it continued
  * @param recoveryNumber above all that the replaced site can have used on any day
+ * @param timeMs by the clock, and later than that of any earlier row
  */
-public record LostHistory(int date, int dayCounter, int recoveryNumber) {
+public record LostHistory(int date, int dayCounter, int recoveryNumber, long timeMs) {
     /** A site is assumed to begin no date further ahead of the clock. */
     private static final int MAX_LEAD_DAYS = 10;
 
@@ -27,7 +28,8 @@ public record LostHistory(int date, int dayCounter, int recoveryNumber) {
         return new LostHistory(
                 Integer.parseInt(date.format(DateTimeFormatter.BASIC_ISO_DATE)),
                 config.day().dayCounter(),
-                Math.min(MAX_RECOVERY_NUMBER, config.getFirstRecoveryNumber() + forkNumber));
+                Math.min(MAX_RECOVERY_NUMBER, config.getFirstRecoveryNumber() + forkNumber),
+ now.toEpochMilli());
     }
 
     /**

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class LostHistoryTest {
-    private final LostHistory lost = new LostHistory(2027_01_11, 5, 8_641);
+    private final LostHistory lost = new LostHistory(2027_01_11, 5, 8_641, 1_000);
 
     @ParameterizedTest
     @CsvSource({
@@ -31,7 +31,7 @@ class LostHistoryTest {
     void shouldBePartOfTheConfiguration(@TempDir Path directory) {
         Path file = directory.resolve(LostHistories.FILE_NAME);
         assertThat(LostHistories.read(file).rows()).isEmpty();
-        LostHistory later = new LostHistory(2027_01_12, 6, 9_000);
+        LostHistory later = new LostHistory(2027_01_12, 6, 9_000, 2_000);
 
         LostHistories.appendRow(LostHistories.appendRow(new ConfigFiles(1, Map.of()), lost), later)
                 .write(directory);
@@ -48,15 +48,12 @@ class LostHistoryTest {
     }
 
     @Test
-    void shouldRequireItsNumberOfALaterDayOfAnyDateThatEndedWithoutIt() {
-        LostHistories known = new LostHistories(List.of(lost));
-        LostHistories none = new LostHistories(List.of());
-        ClusterDay rehearsal = new ClusterDay(1, 6, 2999_01_02);
+    void shouldOrderItsRowsAlthoughTheClockWasSetBack() {
+        ConfigFiles files = LostHistories.appendRow(new ConfigFiles(1, Map.of()), lost);
 
-        assertThat(known.findMinRecoveryNumber(rehearsal, none)).isEqualTo(8_641);
-        assertThat(known.findMinRecoveryNumber(rehearsal, known)).isZero();
-        assertThat(known.findMinRecoveryNumber(new ClusterDay(1, 4, 2027_01_07), none))
-                .isZero();
+        files = LostHistories.appendRow(files, new LostHistory(2027_01_11, 6, 9_000, 500));
+
+        assertThat(LostHistories.parse(files).findLastTimeMs()).isEqualTo(1_001);
     }
 
     @Test

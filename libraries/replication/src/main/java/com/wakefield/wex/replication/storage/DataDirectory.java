@@ -1,5 +1,6 @@
 package com.wakefield.wex.replication.storage;
 
+import com.wakefield.wex.replication.metadata.ForkTimeFile;
 import com.wakefield.wex.config.cluster.ClusterDay;
 import com.wakefield.wex.config.market.LostHistories;
 import com.wakefield.wex.protocol.Recoveries;
@@ -96,6 +97,16 @@ public record DataDirectory(DiskTree directory, DiskTree dataRoot, String nodeNa
         IdentityFile.write(directory, expected);
     }
 
+    /** Moves aside the data of a day that only a lost cluster began, unless that is earlier than {@code day}. */
+    public void moveLostDay(ClusterDay day, LostHistories lostHistories) {
+        createRollover().finishMove();
+        IdentityFile.read(directory)
+                .map(DataIdentity::day)
+                .filter(stored -> stored.clusterId() == day.clusterId() && !stored.precedes(day))
+                .filter(stored -> new ForkTimeFile(directory).isOfLostDay(stored, lostHistories))
+                .ifPresent(stored -> moveVoidData());
+    }
+
     /** Moves aside data that a restore or promotion has made void. */
     public void moveVoidData() {
         createRollover().moveFiles(VOID_GROUP_NAME);
@@ -174,8 +185,11 @@ public record DataDirectory(DiskTree directory, DiskTree dataRoot, String nodeNa
 
     /** Returns whether {@code disk} has a day as it was before one of {@code lostHistories} replaced it. */
     public static boolean isVoid(Disk disk, LostHistories lostHistories) {
+        ForkTimeFile forkTime = new ForkTimeFile(disk);
         return IdentityFile.read(disk)
-                .filter(identity -> readRecoveryNumber(disk) < lostHistories.findMinRecoveryNumber(identity.day()))
+                .map(DataIdentity::day)
+                .filter(day -> forkTime.isOfLostDay(day, lostHistories) || forkTime.isOfUndoneFork(lostHistories)
+                        || readRecoveryNumber(disk) < lostHistories.findMinRecoveryNumber(day))
                 .isPresent();
     }
 

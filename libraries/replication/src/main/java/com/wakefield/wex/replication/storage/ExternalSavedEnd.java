@@ -96,7 +96,7 @@ public final class ExternalSavedEnd implements AutoCloseable {
         file = null;
     }
 
-    private static String getFileName(String setName, int replicaIndex) {
+    static String getFileName(String setName, int replicaIndex) {
         return StartRecord.getFileName(setName, replicaIndex) + "." + SavedEndRecord.FILE_NAME;
     }
 

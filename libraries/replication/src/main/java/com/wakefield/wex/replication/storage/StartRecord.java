@@ -1,5 +1,7 @@
 package com.wakefield.wex.replication.storage;
 
+import com.wakefield.wex.config.market.LostHistories;
+import com.wakefield.wex.replication.metadata.ForkTimeFile;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.config.cluster.ClusterDay;
@@ -89,11 +91,28 @@ public final class StartRecord {
      * Records on {@code disk} that the day of {@code identity} has begun, so that empty journals cannot begin it again.
      */
     public static void markAsStarted(Disk disk, DataIdentity identity) {
-        ClusterDay day = identity.day();
         for (int index = 0; index < ReplicaOptions.REPLICA_COUNT; index++) {
-            writeValues(
-                    disk, getFileName(identity.owner(), index), day.clusterId(), day.dayCounter(), day.tradingDay());
+            resetRecords(disk, identity.owner(), index, identity.day());
         }
+    }
+
+    /**
+     * Call this before the constructor. If the replica's records are of a day that only a lost cluster began, they are
+     * replaced with those of the day that was forked.
+     */
+    public static void discardLostDay(Disk disk, ReplicaOptions options, LostHistories lostHistories) {
+        String fileName = getFileName(options.setName(), options.index());
+        ForkTimeFile forkTimeFile = new ForkTimeFile(disk, fileName + "." + ForkTimeFile.NAME);
+        ClusterDay day = Content.read(disk, fileName).day();
+        if (day.clusterId() == options.day().clusterId() && forkTimeFile.isOfLostDay(day, lostHistories)) {
+            int forkedCounter = lostHistories.rows().get(lostHistories.rows().size() - 1).dayCounter();
+            resetRecords(
+                    disk,
+                    options.setName(),
+                    options.index(),
+                    new ClusterDay(day.clusterId(), forkedCounter, options.day().tradingDay()));
+        }
+        forkTimeFile.writeTime(lostHistories);
     }
 
     public int getRecoveryNumber() {
@@ -158,6 +177,12 @@ public final class StartRecord {
                                         generation),
                                 written.encodeEntries())
                         .toArray());
+    }
+
+    /** The saved end is overwritten, not deleted, so that a copy of {@code disk} replaces that of another host. */
+    private static void resetRecords(Disk disk, String setName, int replicaIndex, ClusterDay day) {
+        writeValues(disk, ExternalSavedEnd.getFileName(setName, replicaIndex));
+        writeValues(disk, getFileName(setName, replicaIndex), day.clusterId(), day.dayCounter(), day.tradingDay());
     }
 
     private static void writeValues(Disk disk, String fileName, long... values) {

@@ -1,50 +1,71 @@
 package com.wakefield.wex.server.site;
 
+import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ConfigVersion;
+import com.wakefield.wex.config.cluster.NodeConfig;
+import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.config.market.LostHistories;
+import com.wakefield.wex.fix.FixGatewayNode;
+import com.wakefield.wex.partition.ReplicaNode;
+import com.wakefield.wex.replication.ReplicaOptions;
 import com.wakefield.wex.replication.backup.PreparedFork;
 import com.wakefield.wex.replication.consensus.StandbyReplica;
 import com.wakefield.wex.replication.metadata.DataIdentity;
 import com.wakefield.wex.replication.metadata.FirstRecoveryFile;
-import com.wakefield.wex.replication.metadata.IdentityFile;
+import com.wakefield.wex.replication.metadata.ForkTimeFile;
 import com.wakefield.wex.replication.storage.DataDirectory;
+import com.wakefield.wex.replication.storage.StartRecord;
 import com.wakefield.wex.transport.disk.Disk;
+import java.util.function.Supplier;
 
-/** Adapts a node's data directory to its site's role, before the node opens it. */
+/** Adapts a node's files to the day, to restores and promotions, and to its site's role, before the node opens them. */
 public final class SiteData {
     private SiteData() {}
 
-    /** A publisher has no journal whose epochs would tell a restored day from the void one. */
-    public static void preparePublisherDirectory(
-            DataDirectory directory, ConfigVersion version, DataIdentity identity) {
-        Disk disk = directory.directory();
-        if (IdentityFile.read(disk).filter(identity::equals).isPresent()
-                && FirstRecoveryFile.readNumber(disk).orElse(0)
-                        < version.config().getFirstRecoveryNumber()) {
-            directory.moveVoidData();
+    /** {@code recordDisk} returns the directory of the host's start records. */
+    public static void prepareFiles(
+            DataDirectory directory,
+            Supplier<Disk> recordDisk,
+            ConfigVersion version,
+            NodeConfig node,
+            long wallClockNs) {
+        ClusterConfig config = version.config();
+        DataIdentity identity = DataIdentity.forNode(config, node);
+        if (!node.kind().isReplicated() && node.kind() != NodeKind.PUBLISHER) {
+            directory.prepareForDerivedData(identity);
+            return;
         }
-        directory.prepareForDerivedData(identity);
-        int number = Math.max(
-                version.config().getFirstRecoveryNumber(),
-                LostHistories.parse(version.files())
-                        .findMinRecoveryNumber(version.config().day()));
-        if (number > 0) {
-            FirstRecoveryFile.writeNumber(disk, number);
+        LostHistories lostHistories = LostHistories.parse(version.files());
+        directory.moveLostDay(identity.day(), lostHistories);
+        if (node.kind() == NodeKind.PUBLISHER) {
+            preparePublisherDirectory(directory, identity, config, lostHistories);
+            return;
         }
-    }
-
-    public static void prepareDirectory(DataDirectory directory, ConfigVersion version, long wallClockNs) {
-        Disk disk = directory.directory();
-        int firstRecoveryNumber = version.config().getFirstRecoveryNumber();
-        // A successor renumbers a day that this replica may have begun too. It never had any of these entries.
-        int storedNumber = FirstRecoveryFile.readNumber(disk).orElse(firstRecoveryNumber);
-        boolean isStandby = version.site().filter(site -> !site.wasActive()).isPresent();
-        if (isStandby ? storedNumber != firstRecoveryNumber : storedNumber < firstRecoveryNumber) {
-            directory.moveVoidData();
-        } else if (isStandby) {
+        StartRecord.discardLostDay(
+                recordDisk.get(), ReplicaOptions.forNode(config, node, directory.sizes(), 0), lostHistories);
+        directory.prepareForReplica(
+                identity,
+                node.kind() == NodeKind.REPLICA ? ReplicaNode::findJournalOrigin : FixGatewayNode::findJournalOrigin);
+        if (version.site().filter(site -> !site.wasActive()).isPresent()) {
             StandbyReplica.moveVoidData(directory);
         }
-        FirstRecoveryFile.writeNumber(disk, firstRecoveryNumber);
+        Disk disk = directory.directory();
+        writeOrigin(disk, config.getFirstRecoveryNumber(), lostHistories);
         version.site().ifPresent(site -> PreparedFork.finishPromotion(disk, directory.sizes(), site, wallClockNs));
+    }
+
+    /** A publisher has no journal whose epochs would tell a restored day from the void one. */
+    private static void preparePublisherDirectory(
+            DataDirectory directory, DataIdentity identity, ClusterConfig config, LostHistories lostHistories) {
+        directory.prepareForDerivedData(identity);
+        int number = Math.max(config.getFirstRecoveryNumber(), lostHistories.findMinRecoveryNumber(config.day()));
+        writeOrigin(directory.directory(), number, lostHistories);
+    }
+
+    private static void writeOrigin(Disk disk, int firstRecoveryNumber, LostHistories lostHistories) {
+        new ForkTimeFile(disk).writeTime(lostHistories);
+        if (firstRecoveryNumber > 0) {
+            FirstRecoveryFile.writeNumber(disk, firstRecoveryNumber);
+        }
     }
 }

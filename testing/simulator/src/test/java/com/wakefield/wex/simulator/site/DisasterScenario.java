@@ -191,9 +191,14 @@ final class DisasterScenario {
 
     /** Makes the active site begin the next trading day, with new members. */
     void beginNextDay() {
+        beginLaterDay(1);
+    }
+
+    /** Like {@link #beginNextDay}, with a date that is {@code dayCount} days later. */
+    void beginLaterDay(int dayCount) {
         members.forEach(LedgerMember::crash);
         try (SimulatedOperator operator = new SimulatedOperator(getActiveSite(), step -> {})) {
-            assertThat(operator.tryChangeConfig(DisasterScenario::deriveNextDay))
+            assertThat(operator.tryChangeConfig(files -> deriveLaterDay(files, dayCount)))
                     .isTrue();
         }
         waitUntil(
@@ -204,15 +209,19 @@ final class DisasterScenario {
         waitForAcceptances();
     }
 
-    /** After a loss, the day is renumbered. Its start-of-day file then holds only the number. */
     static ConfigFiles deriveNextDay(ConfigFiles oldFiles) {
+        return deriveLaterDay(oldFiles, 1);
+    }
+
+    /** After a loss, the day is renumbered. Its start-of-day file then holds only the number. */
+    private static ConfigFiles deriveLaterDay(ConfigFiles oldFiles, int dayCount) {
         Map<String, String> texts = new HashMap<>(oldFiles.textsByName());
         LostHistories.parse(oldFiles)
                 .rows()
                 .forEach(lost -> texts.put(StartOfDayFile.NAME, Integer.toString(lost.recoveryNumber() + 1)));
         ConfigFiles files = new ConfigFiles(oldFiles.revision(), texts);
         ClusterFile file = files.parseClusterFile(Path.of(""));
-        LocalDate date = ClusterDay.parseDate(file.day().tradingDay()).plusDays(1);
+        LocalDate date = ClusterDay.parseDate(file.day().tradingDay()).plusDays(dayCount);
         return files.withClusterFile(
                 file.withDay(file.day().createNextDay(Integer.parseInt(date.format(BASIC_ISO_DATE)))));
     }

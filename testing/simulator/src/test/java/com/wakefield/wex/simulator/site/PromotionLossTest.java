@@ -1,5 +1,6 @@
 package com.wakefield.wex.simulator.site;
 
+import com.wakefield.wex.protocol.control.ControlInputs;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -285,6 +286,37 @@ class PromotionLossTest extends PromotionTestBase {
             runPromotion(true);
             scenario.resumeAtOtherSite();
             scenario.beginNextDay();
+
+            oldSite.setBlocked(scenario.getActiveSite(), false);
+            scenario.waitForSite(oldSite, Role.STANDBY);
+
+            output.getBuffer().setLength(0);
+            runPromotion(false);
+            scenario.resumeAtOtherSite();
+            assertNoLoss();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void shouldSwitchBackToASiteWhoseLostDayHadARecoveryOrAnotherDate(int dayCount) {
+        runOnSmallSites(67, () -> {
+            SimulatedSite oldSite = scenario.getActiveSite();
+            cutSites();
+            scenario.beginNextDay();
+            runFor(2_000);
+            oldSite.losePower();
+            scenario.getMembers().forEach(LedgerMember::crash);
+            for (SiteNode replica : oldSite.getNodes(NodeKind.REPLICA)) {
+                DataDirectory.startOperatorHistory(
+                        replica.getDisk(), oldSite.getLogSizes(), 50, 0, ControlInputs.encodeAudit(1, "operator", ""));
+            }
+            scenario.waitForSite(oldSite, Role.ACTIVE);
+            runFor(2_000);
+            oldSite.losePower();
+            runPromotion(true);
+            scenario.resumeAtOtherSite();
+            scenario.beginLaterDay(dayCount);
 
             oldSite.setBlocked(scenario.getActiveSite(), false);
             scenario.waitForSite(oldSite, Role.STANDBY);

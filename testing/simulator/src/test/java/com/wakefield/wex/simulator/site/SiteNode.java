@@ -285,14 +285,7 @@ final class SiteNode extends SupervisedProcess implements SiteMonitor.ConfigHold
             LogSizes sizes = site.getLogSizes();
             DataDirectory directory =
                     new DataDirectory(getDisk(), getHost().getDisk("data-root"), config.name(), sizes);
-            if (config.kind() == NodeKind.REPLICA) {
-                directory.prepareForReplica(DataIdentity.forNode(cluster, config), ReplicaNode::findJournalOrigin);
-            } else {
-                directory.prepareForDerivedData(DataIdentity.forNode(cluster, config));
-            }
-            if (config.kind().isReplicated()) {
-                SiteData.prepareDirectory(directory, version, loop.getClock().getWallClockNs());
-            }
+            SiteData.prepareFiles(directory, SiteNode.this::getRecordDisk, version, config, loop.getClock().getWallClockNs());
             loop.setNodeIdentity(cluster.getNodeIdentity(config));
             if (role != SiteFile.Role.ACTIVE) {
                 return PassiveNodes.createNode(

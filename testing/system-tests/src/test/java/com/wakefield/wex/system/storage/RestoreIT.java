@@ -1,5 +1,6 @@
 package com.wakefield.wex.system.storage;
 
+import com.wakefield.wex.config.ConfigFiles;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -79,7 +80,7 @@ class RestoreIT extends DisasterTestBase {
     }
 
     @Test
-    void shouldUseNewNumbersOnEachDayThatTheLostClusterHadBegunAfterItsBackup() {
+    void shouldUseNewNumbersOnEachDayThatTheLostClusterHadBegunAfterItsBackup() throws IOException {
         createCluster("--sessions 4 --symbols symbols.csv");
         runWex("admin close --dir D");
         runWex("admin backup --dir D --output B");
@@ -89,9 +90,13 @@ class RestoreIT extends DisasterTestBase {
                 dates.stream().map(date -> tradeOnNextDay(date, 500)).toList();
         runWex("cluster stop --dir D");
         IoUtil.delete(workingDirectory.resolve("D/data").toFile(), false);
+        copySecrets("L");
+        ConfigFiles.read(workingDirectory.resolve("D")).write(workingDirectory.resolve("L"));
 
         runWex(RESTORE);
 
+        runWex("admin status --dir L");
+        assertThat(loadConfig("L").day()).isEqualTo(loadClusterConfig().day());
         for (int index = 0; index < dates.size(); index++) {
             String matchId = tradeOnNextDay(dates.get(index), 7);
             assertThat(matchId).isNotEqualTo(lostMatchIds.get(index));
