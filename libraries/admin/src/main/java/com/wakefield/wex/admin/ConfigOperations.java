@@ -42,8 +42,13 @@ public final class ConfigOperations {
     public static final Operation<ConfigFiles, FileNames> FIND_EDITS =
             new Operation<>("find-edits", ConfigFiles.class, FileNames.class);
 
-    /** The reply to {@link #POLL}. {@code remainingLeaseNs} is 0 after the replica's lease has expired. */
-    public record LeasedFiles(ConfigFiles files, long remainingLeaseNs) {}
+    /**
+     * The reply to {@link #POLL}.
+     *
+     * @param remainingLeaseNs 0 after the replica's lease has expired
+     * @param awaitsOtherSite whether the replica has yet to ask the other site, which may have replaced this one
+     */
+    public record LeasedFiles(ConfigFiles files, long remainingLeaseNs, boolean awaitsOtherSite) {}
 
     /** The reply to {@link #FIND_EDITS}. */
     public record FileNames(List<String> names) {}

@@ -37,6 +37,9 @@ public final class ConfigPoller {
     public interface Listener {
         ConfigVersion getVersion();
 
+        /** Returns whether this node asks the other site itself, after its first quorum. */
+        boolean pollsOtherSite();
+
         void onNewerFiles(ConfigFiles files);
 
         /**
@@ -133,6 +136,8 @@ public final class ConfigPoller {
                 Replies.runWhenDone(reply, loop::execute, () -> {
                     if (reply.isCompletedExceptionally()) {
                         onFailure(replica.name() + ": " + Replies.describeFailure(reply));
+                    } else if (reply.join().awaitsOtherSite() && !listener.pollsOtherSite()) {
+                        onFailure(replica.name() + " has not yet asked the other site");
                     } else {
                         onReply(reply.join());
                     }

@@ -45,6 +45,7 @@ public final class ConfigService implements SiteMonitor.ConfigHolder {
     private ConfigVersion version;
     private long leaseEndNs;
     private boolean areEditableFilesCurrent;
+    private boolean hasPolledOtherSite;
     private volatile NodeConfig runningNode;
 
     /** Completes when the node has applied {@link #version}. Null until a quorum has confirmed the first. */
@@ -79,7 +80,8 @@ public final class ConfigService implements SiteMonitor.ConfigHolder {
                 ConfigOperations.POLL,
                 (username, known) -> new ConfigOperations.LeasedFiles(
                         readFiles(username, known),
-                        Math.max(0, leaseEndNs - loop.getClock().getMonotonicNs())));
+                        Math.max(0, leaseEndNs - loop.getClock().getMonotonicNs()),
+                        version.site().isPresent() && !hasPolledOtherSite));
         registry.register(NodeCheck.QUERY, (username, files) -> {
             requireCurrentLogins(username);
             return NodeCheck.checkFiles(files, version, runningNode);
@@ -115,6 +117,11 @@ public final class ConfigService implements SiteMonitor.ConfigHolder {
 
     public NodeConfig getRunningNode() {
         return runningNode;
+    }
+
+    /** Call this after {@link SiteMonitor#getFirstPoll}. */
+    public void onOtherSitePolled() {
+        hasPolledOtherSite = true;
     }
 
     /** Runs {@code callback} once the applier has been given every change that was complete before this call. */
@@ -203,6 +210,11 @@ public final class ConfigService implements SiteMonitor.ConfigHolder {
         @Override
         public ConfigVersion getVersion() {
             return version;
+        }
+
+        @Override
+        public boolean pollsOtherSite() {
+            return runningNode.kind() == NodeKind.REPLICA;
         }
 
         @Override

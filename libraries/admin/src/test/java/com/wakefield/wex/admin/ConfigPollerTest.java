@@ -1,5 +1,7 @@
 package com.wakefield.wex.admin;
 
+import com.wakefield.wex.config.ConfigOrdinal;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.ClusterDirectory;
@@ -39,6 +41,7 @@ class ConfigPollerTest {
     private ConfigVersion version;
     private long publishedRevision;
     private long receivedRevision;
+    private boolean awaitsOtherSite;
 
     @BeforeEach
     void startReplicas(@TempDir Path directory) {
@@ -60,7 +63,7 @@ class ConfigPollerTest {
                             (username, known) -> new ConfigOperations.LeasedFiles(
                                     new ConfigFiles(
                                             publishedRevision, version.files().textsByName()),
-                                    REPLICA_LEASE_NS));
+                                    REPLICA_LEASE_NS, awaitsOtherSite));
         }
     }
 
@@ -179,10 +182,41 @@ class ConfigPollerTest {
         assertThat(leaseEndNs).isZero();
     }
 
+    @Test
+    void shouldConfirmNothingUntilTheReplicasHaveAskedTheOtherSite() {
+        awaitsOtherSite = true;
+        SimulatedProcess process = simulation.startProcess("gateway");
+        ConfigPoller poller = new ConfigPoller(process.getLoop(), CREDENTIALS, 0, new RevisionRecorder());
+        List<String> confirmations = new ArrayList<>();
+        process.execute(() -> poller.requestPoll(() -> confirmations.add("confirmed")));
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(confirmations).isEmpty();
+
+        awaitsOtherSite = false;
+        simulation.runFor(Duration.ofMillis(200));
+
+        assertThat(confirmations).hasSize(1);
+    }
+
+    @Test
+    void shouldParseThePollAndTheReplyOfAnEarlierRelease() {
+        assertThat(JsonRecords.parse(ConfigOrdinal.class, "{\"dayCounter\":2,\"revision\":3}"))
+                .isEqualTo(new ConfigOrdinal(0, 2, 3));
+        assertThat(JsonRecords.parse(
+                        ConfigOperations.LeasedFiles.class,
+                        "{\"files\":{\"revision\":3,\"textsByName\":{}},\"remainingLeaseNs\":5}"))
+                .isEqualTo(new ConfigOperations.LeasedFiles(new ConfigFiles(3, Map.of()), 5, false));
+    }
+
     private final class RevisionRecorder implements ConfigPoller.Listener {
         @Override
         public ConfigVersion getVersion() {
             return version;
+        }
+
+        @Override
+        public boolean pollsOtherSite() {
+            return false;
         }
 
         @Override

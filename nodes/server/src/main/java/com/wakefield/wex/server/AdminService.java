@@ -57,6 +57,7 @@ final class AdminService implements AutoCloseable {
                 node,
                 ConfigService.createNodeCredentials(storedVersion.directory()));
         Replies.runWhenDone(synchronization, loop::execute, siteMonitor::startPolling);
+        Replies.runWhenDone(siteMonitor.getFirstPoll(), loop::execute, configService::onOtherSitePolled);
         new Thread(this::runLoop, "admin").start();
     }
 

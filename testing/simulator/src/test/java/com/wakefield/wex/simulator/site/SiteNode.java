@@ -137,8 +137,6 @@ final class SiteNode extends SupervisedProcess implements SiteMonitor.ConfigHold
         server.setLogins(List.of(SimulatedSite.CREDENTIALS));
         OperationRegistry registry = server.createRegistry(Runnable::run);
         registry.register(ConfigOperations.READ, (operator, known) -> readFiles(known));
-        registry.register(
-                ConfigOperations.POLL, (operator, known) -> new ConfigOperations.LeasedFiles(readFiles(known), 0));
         registry.register(ConfigOperations.STORE, (operator, files) -> {
             installFiles(files, operator);
             ConfigService.requireInForce(version.files(), files);
@@ -148,6 +146,8 @@ final class SiteNode extends SupervisedProcess implements SiteMonitor.ConfigHold
         acceptor = new ConfigAcceptor(version.files(), proposalStore);
         acceptor.registerOperations(registry);
         SiteMonitor monitor = new SiteMonitor(loop, registry, this, config, SimulatedSite.CREDENTIALS);
+        registry.register(
+                ConfigOperations.POLL, (operator, known) -> new ConfigOperations.LeasedFiles(readFiles(known), 0, version.site().isPresent() && !monitor.getFirstPoll().isDone()));
         Replies.runWhenDone(monitor.getFirstPoll(), loop::execute, () -> child = new Child(server, monitor));
         new ConfigPoller(loop, SimulatedSite.CREDENTIALS, config.partition() + 1, new PollListener(monitor));
         process.addExitHook(() -> {
@@ -196,6 +196,11 @@ final class SiteNode extends SupervisedProcess implements SiteMonitor.ConfigHold
         @Override
         public ConfigVersion getVersion() {
             return version;
+        }
+
+        @Override
+        public boolean pollsOtherSite() {
+            return config.kind() == NodeKind.REPLICA;
         }
 
         @Override
