@@ -156,7 +156,7 @@ final class NextDayCommand extends TopologyCommand {
 
     private void publishDay(AdminClient client, List<NodeConfig> runningNodes) throws IOException {
         // Fails on bad options without waiting for a primary.
-        planNodes(client.getConfig());
+        NodeChecks.requireRunningHosts(client.getConfig().nodes(), runningNodes, planNodes(client.getConfig()));
         pins.applyPins(client.getConfig(), getPartitionCount(client.getConfig()));
         if (deliveryTimeoutSeconds < 0) {
             throw new IllegalArgumentException("--delivery-timeout " + deliveryTimeoutSeconds + " is negative");

@@ -1,5 +1,9 @@
 package com.wakefield.wex.cli.admin.client;
 
+import static java.util.stream.Collectors.toCollection;
+import static java.util.stream.Collectors.toSet;
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
@@ -63,6 +67,23 @@ public final class NodeChecks {
         requireUsablePorts(client.callNodes(
                         runningNodes, NodeCheck.QUERY, client.getVersion().files())
                 .replies());
+    }
+
+    /**
+     * Throws an IllegalArgumentException if {@code newNodes} add a replica on a host on which none of {@code oldNodes}
+     * runs. A new replica set elects no primary without all three.
+     */
+    public static void requireRunningHosts(
+            List<NodeConfig> oldNodes, List<NodeConfig> runningNodes, List<NodeConfig> newNodes) {
+        Set<String> oldNames = oldNodes.stream().map(NodeConfig::name).collect(toSet());
+        Set<String> silentHosts = oldNodes.stream().map(NodeConfig::host).collect(toCollection(HashSet::new));
+        runningNodes.forEach(node -> silentHosts.remove(node.host()));
+        for (NodeConfig node : newNodes) {
+            if (node.kind().isReplicated() && !oldNames.contains(node.name()) && silentHosts.contains(node.host())) {
+                throw new IllegalArgumentException("nothing has changed, because " + node.name() + " would be added on "
+                        + node.host() + ", where no node answers; start its nodes, or name other hosts with --hosts");
+            }
+        }
     }
 
     private static void requireUsablePorts(Map<NodeConfig, NodeCheck> checks) {

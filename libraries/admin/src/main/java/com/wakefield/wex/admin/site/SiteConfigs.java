@@ -47,7 +47,8 @@ public final class SiteConfigs {
     public static Optional<ConfigFiles> deriveNextFiles(ConfigVersion own, ConfigFiles otherFiles) {
         SiteFile site = own.site().orElse(null);
         SiteFile other = SiteFile.find(otherFiles).orElse(null);
-        if (site == null || other == null || other.role() == SiteFile.Role.STANDBY) {
+        // A restored cluster has the secret of the lost one, whose hosts may return at the other site's addresses.
+        if (site == null || other == null || other.exchangeId() != site.exchangeId() || other.role() == SiteFile.Role.STANDBY) {
             return Optional.empty();
         }
         ConfigOrdinal ordinal = own.files().toOrdinal();

@@ -90,6 +90,15 @@ class SiteConfigsTest {
     }
 
     @Test
+    void shouldIgnoreASiteOfTheClusterFromWhichItWasRestored() {
+        ConfigVersion restored =
+                edit(first, 20, draft -> new SiteFile(8, 1, Role.ACTIVE, SECOND_NODES).write(draft.path()));
+
+        assertThat(SiteConfigs.deriveNextFiles(second, restored.files())).isEmpty();
+        assertThat(SiteConfigs.deriveNextFiles(restored, promoteSecond(10).files())).isEmpty();
+    }
+
+    @Test
     void shouldKeepAFenceThatAnotherProcessOfTheHostHasStored() {
         ConfigStore store = new ConfigStore(first.directory().path());
         ConfigFiles lateChange = store.editFiles(first.files(), 10, draft -> {});
