@@ -22,5 +22,14 @@ has used, and above that of an earlier restore of the same backup. Each later da
 **An older backup, then a newer one.** The newer day is younger, so its number is lower ([bug 1061](bugs/1061-newer-backup-lowers-numbers.md)). A restore in place counts on from the directory's record.
 A number from the clock and the date alone would also cover a new directory. But 16 bits hold only three days before the date, and a date that is begun earlier would need the age again; the two origins cannot be ordered, so it was not built.
 
+**Which files are the lost cluster's.** Its later days can have the successor's identities, so a host that returns has to tell them apart ([bug 1240](bugs/1240-lost-day-host-halts-or-exits.md)).
+
+| Option | Result |
+|---|---|
+| Compare the day's first recovery number | Built first. It covers only a day of the same identity, and days are renumbered only for ten days |
+| Void the files when the host stores a configuration with a new row | Needs no file, but is not atomic with that step, and a copied directory skips it |
+| Record which fork a node knew, and require equality | An outdated configuration would then move valid data aside |
+| **Record the time of the last fork that the node knew** | Chosen. Files of a later day than the forked one, with an earlier time, are void. The order relies on the clocks of two forks that do not know of each other, as their revisions do |
+
 **The limit.** The number has 16 bits, because a sequence is that number times 10^11, and JSON readers round above 2^53. A fork adds up to 30,001, so a day starts from at most 35,001. That is reached once the restored days were four days old
 in total, within one period of ten days. Report sequences can then repeat those of a lost day. Order and match IDs and ITCH names cannot, since they come from the clock and from a random ID.

@@ -9,9 +9,9 @@ Status: fixed.
 **Cause.** A copy counted as void only beside a copy with a higher recovery number.
 
 **Fix.** `lost-history.csv` keeps a row for each restore and each promotion with a loss, with the day that it continued. A copy of that day or a later one with a lower number is void.
-Inquiries and `wex order reports` then fail and say so, and no node serves it as an ended ITCH session or its journal.
+Inquiries and `wex order reports` then fail and say so, and no node serves it as an ended ITCH session or its journal. [Bug 1241](1241-void-days-that-numbers-miss.md) added the days whose numbers do not show it.
 
-**Limit.** A void date that was over ten days ahead of the clock, as in a rehearsal, was [not recognized](1171-void-rehearsal-day-is-read.md). `wex check` and `wex journal` read what they are given.
+**Limit.** `wex check` and `wex journal` read what they are given.
 
 **Test.** `RestoreIT.shouldReadOnlyTheLatestHistoryOfADayAfterAnOlderAndANewerBackupWereRestored`, `LostHistoryTest`.
 

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** That number is part of the links' password, so nodes of two beginnings never connect, and a node restarts when it changes. Every replica and publisher records it, and moves data with a lower one aside.
 
-**Limit.** A replica's host also needs the restored `D`, as the manual says. Its old `D/started` names a lost saved entry, and can still halt the set.
+That left the host's `D/started`, and days of another date or counter: [bug 1240](1240-lost-day-host-halts-or-exits.md), whose fix replaced the comparison of the numbers.
 
 **Test.** `SiteDataTest`, `ConfigStoreTest.shouldNotLetTheNodesOfTwoBeginningsOfOneDayConnect`.

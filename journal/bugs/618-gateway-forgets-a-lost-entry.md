@@ -11,5 +11,5 @@ and delivered its reports under the old history's `StreamSegments`.
 
 **Fix.** An entry of another history replaces the observed one only when that history is the report source's, which a primary has confirmed.
 
-**Test.** `RepeatedRestoreTest` runs the two seeds that found it. A change of the random streams can make them miss the race. Two scripted variants of
+**Test.** `PrimaryLocatorTest`. The two seeds that found it, in `RepeatedRestoreTest`, have since moved off the race, and pass without the fix. Two scripted variants of
 `ResumeAfterRestoreTest.shouldPassOnNoReportOfAnotherHistoryBeforeTheSetHalts`, with a longer journal and a late link to the primary, did not reproduce it.

@@ -8,6 +8,6 @@ Status: fixed.
 
 **Cause.** Both days have the same identity, and both journals start in the first epoch. Since bug 707 a standby presents its last saved entry, and no recovery in the active journal voided it.
 
-**Fix.** The successor [renumbers](../lost-days.md) such a day. Each replica records the number from which its day starts, and a standby whose configuration has another sets its data aside before it follows.
+**Fix.** The successor [renumbers](../lost-days.md) such a day. Each replica records the number from which its day starts, and a standby whose configuration has another sets its data aside before it follows. [Bug 1240](1240-lost-day-host-halts-or-exits.md) replaced that comparison.
 
 **Test.** `PromotionLossTest.shouldTradeOnWhenTheOldSiteReturnsWithItsOwnBeginningOfTheDay`.

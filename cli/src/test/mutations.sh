@@ -25,6 +25,12 @@ test=simulator.site.PromotionOverlapTest#shouldNotCommitAfterASwitchBack \
 test=simulator.site.PromotionLossTest#shouldTradeOnWhenTheOldSiteReturnsWithItsOwnBeginningOfTheDay \
   define_mutation follow-with-another-beginning-of-the-day SiteData \
   'directory.moveLostDay(identity.day(), lostHistories);' ''
-test=simulator.site.PromotionLossTest#shouldTradeOnWhenTheOldSiteReturnsWithItsOwnBeginningOfTheDay \
-  define_mutation activate-without-the-fork PreparedFork \
-  'generation == site.generation() && site.wasActive()' 'false'
+test=simulator.site.PromotionScenarioTest#shouldKeepTheOpenOrdersThatAnInterruptedPromotionWouldHaveCanceled \
+  define_mutation apply-an-abandoned-fork PreparedFork \
+  'generation == site.generation() && site.wasActive()' 'site.wasActive()'
+test=gateway.routing.PrimaryLocatorTest \
+  define_mutation forget-a-lost-entry PrimaryLocator \
+  '(seenPosition == 0' '(true'
+test=server.site.SiteDataTest#shouldReplaceOnlyTheStartRecordOfTheLostDay \
+  define_mutation keep-a-lost-days-start-record StartRecord \
+  'forkTimeFile.isOfLostDay(day, lostHistories)' 'false'

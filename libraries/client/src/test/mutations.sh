@@ -57,3 +57,6 @@ test=gateway.forwarding.DeadlineTest#shouldNotRefuseTheOrdersOfADistantMember \
   define_mutation count-distance-toward-the-deadline DeadlineClock \
   'arrivalOffsetNs - gatewayClock.toPeerTimeNs(0) + ' \
   ''
+test=client.StreamPositionsTest#shouldResumeFromTheLostReportUntilTheRecoveryNoticeIsDelivered \
+  define_mutation move-back-before-the-notice StreamPositions \
+  'positionsBeforeNotice.put(key, getResumeEnd(key, get(session, partition)));' ''

@@ -71,7 +71,7 @@ public final class NodeChecks {
 
     /**
      * Throws an IllegalArgumentException if {@code newNodes} add a replica on a host on which none of {@code oldNodes}
-     * runs. A new replica set elects no primary without all three.
+     * runs. A new replica set elects no primary without all three, and a command starts nodes only on loopback.
      */
     public static void requireRunningHosts(
             List<NodeConfig> oldNodes, List<NodeConfig> runningNodes, List<NodeConfig> newNodes) {
@@ -79,7 +79,7 @@ public final class NodeChecks {
         Set<String> silentHosts = oldNodes.stream().map(NodeConfig::host).collect(toCollection(HashSet::new));
         runningNodes.forEach(node -> silentHosts.remove(node.host()));
         for (NodeConfig node : newNodes) {
-            if (node.kind().isReplicated() && !oldNames.contains(node.name()) && silentHosts.contains(node.host())) {
+            if (node.kind().isReplicated() && !node.isOnLoopback() && !oldNames.contains(node.name()) && silentHosts.contains(node.host())) {
                 throw new IllegalArgumentException("nothing has changed, because " + node.name() + " would be added on "
                         + node.host() + ", where no node answers; start its nodes, or name other hosts with --hosts");
             }

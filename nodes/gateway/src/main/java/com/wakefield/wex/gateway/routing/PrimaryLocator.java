@@ -109,13 +109,17 @@ public final class PrimaryLocator {
      * {@code confirmedHistoryIds} shows. Otherwise, a restored primary would be asked about one of its own entries.
      */
     public void onAck(ReplicaLink link, LinkAckDecoder ack, List<Long> confirmedHistoryIds) {
-        if (ack.appliedPosition() > seenPosition
+        advanceObservedEntry(ack.appliedEpoch(), ack.appliedPosition(), link.getHistoryIds(), confirmedHistoryIds);
+    }
+
+    void advanceObservedEntry(long entryEpoch, long position, List<Long> historyIds, List<Long> confirmedHistoryIds) {
+        if (position > seenPosition
                 && (seenPosition == 0
-                        || link.getHistoryIds().equals(seenHistoryIds)
-                        || link.getHistoryIds().equals(confirmedHistoryIds))) {
-            seenEpoch = ack.appliedEpoch();
-            seenPosition = ack.appliedPosition();
-            seenHistoryIds = link.getHistoryIds();
+                        || historyIds.equals(seenHistoryIds)
+                        || historyIds.equals(confirmedHistoryIds))) {
+            seenEpoch = entryEpoch;
+            seenPosition = position;
+            seenHistoryIds = historyIds;
         }
     }
 

@@ -1,0 +1,18 @@
+# Suspicions about restores, standby sites and storage
+
+Those that proved true are bugs 1240 and up.
+
+| Suspicion | Evidence |
+|---|---|
+| A switch back halts if the lost day had a higher recovery number | The fork's number exceeds those in the start records of both sites: `PromotionLossTest.shouldSwitchBackToASiteWhoseLostDayHadARecoveryOrAnotherDate` |
+| The client library's token does not fence a real site, or fences a restored cluster | `StandbyIT.shouldFenceAnOldSiteThatOnlyMembersReachOnceOneHasBeenAtItsSuccessor`, `SiteTokensTest` |
+| A failed `stat` lets a spare file replace a segment | Was [bug 235](bugs/235-stat-error-overwrites-segment.md) |
+| A missing segment counts as synced | `ReplacedFileTest.shouldNotReportAMissingSegmentAsSynced` |
+| The preallocator of an ended day writes into the next | `WorkerFenceTest.shouldKeepAStalledWorkerOutOfTheNextDaysFiles` |
+| A repair or a journal's comparison accepts another history's records | `StaleEntryTest.shouldRepairEntriesOfAnotherHistoryWithTheSameEpoch`, `ForeignDataTest.shouldNotFollowACopyThatHasTheSameEpochWithOtherEntries` |
+| A backup waits for ever for a primary's unreadable archive | Was [bug 212](bugs/212-catch-up-waits-for-one-archive.md) |
+| A primary whose start record stalls never serves | Was [bug 213](bugs/213-start-record-stalls.md) |
+| Open blocks exhaust the heap | Was [bug 228](bugs/228-sessions-exhaust-the-heap.md) |
+| A stray file counts as a snapshot | Was [bug 218](bugs/218-stray-snapshot-names.md) |
+| Segments move under a bare mount point | Was bugs [229](bugs/229-archive-directory-not-mounted.md) and [334](bugs/334-archive-root-unmounted-at-first-use.md) |
+| `add-node` loses a concurrent change, or a node acts on a change that is then undone | It edits the ballot's latest files, and nodes get only chosen ones: `ConfigDistributionTest.shouldRepeatAChangeThatAnotherHasOvertakenWithoutApplyingItsFirstDraft` |
