@@ -95,17 +95,16 @@ public final class PastDayReports {
                         .filter(identity -> identity.day().precedes(directory.readDay()))
                         .isEmpty())
                 .toList();
-        int recoveryNumber =
-                disks.stream().mapToInt(DataDirectory::readRecoveryNumber).max().orElse(0);
         LostHistories lostHistories = PastDays.readLostHistories(directory.path());
-        LostHistories knownHistories = LostHistories.read(directory.path().resolve(LostHistories.FILE_NAME));
-        int minRecoveryNumber = lostHistories.findMinRecoveryNumber(directory.readDay(), knownHistories);
-        if (!disks.isEmpty() && recoveryNumber < minRecoveryNumber) {
+        List<Disk> validDisks = disks.stream().filter(disk -> !DataDirectory.isVoid(disk, lostHistories)).toList();
+        if (!disks.isEmpty() && validDisks.isEmpty()) {
             throw new IllegalStateException(directory.getDataRoot()
                     + " has only a history of that day which a restore or promotion has made void; if the day has"
                     + " ended again since, run the command on a host that was up then");
         }
-        return disks.stream()
+        int recoveryNumber =
+                validDisks.stream().mapToInt(DataDirectory::readRecoveryNumber).max().orElse(0);
+        return validDisks.stream()
                 .filter(disk -> DataDirectory.readRecoveryNumber(disk) == recoveryNumber)
                 .toList();
     }

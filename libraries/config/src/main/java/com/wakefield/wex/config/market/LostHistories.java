@@ -66,15 +66,6 @@ public record LostHistories(List<LostHistory> rows) {
     }
 
     /**
-     * Like {@link #findMinRecoveryNumber(ClusterDay)}, for a day that has ended with the forks {@code known}. One that
-     * is later than a fork and does not know it was begun by the replaced site, whatever its date.
-     */
-    public int findMinRecoveryNumber(ClusterDay day, LostHistories known) {
-        return findHighestNumber(
-                row -> row.appliesTo(day) || (row.dayCounter() < day.dayCounter() && !known.rows.contains(row)));
-    }
-
-    /**
      * Returns a recovery number that the restore of a backup of {@code day} must exceed, or 0. The age of that day
      * covers the forks of itself and of later days, but not that of an older backup, which {@code backup} lacks.
      */
