@@ -1,7 +1,5 @@
 package com.wakefield.wex.cli.backup;
 
-import com.wakefield.wex.transport.disk.Disk;
-import com.wakefield.wex.replication.metadata.ForkTimeFile;
 import com.wakefield.wex.config.ClusterConfig;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigFiles;
@@ -15,8 +13,10 @@ import com.wakefield.wex.config.market.LostHistories;
 import com.wakefield.wex.config.market.LostHistory;
 import com.wakefield.wex.replication.backup.OperatorFork;
 import com.wakefield.wex.replication.backup.ReplicaRestore;
+import com.wakefield.wex.replication.metadata.ForkTimeFile;
 import com.wakefield.wex.replication.segment.LogSizes;
 import com.wakefield.wex.transport.Credentials;
+import com.wakefield.wex.transport.disk.Disk;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.io.IOException;
 import java.time.Instant;
@@ -73,7 +73,7 @@ record Restore(BackupDirectory backup, RestoreTarget target, ClusterFile cluster
                 restore.writeReplica(
                         replica,
                         new FileSystemDisk(backup.path().resolve(config.getReplicaSetName(replica))),
-dataDisk,
+                        dataDisk,
                         new FileSystemDisk(cluster.path())
                                 .openSubdirectory(ClusterDirectory.START_RECORD_DIRECTORY_NAME));
                 new ForkTimeFile(dataDisk).writeTime(lostHistories);

@@ -19,6 +19,11 @@ import picocli.CommandLine.Command;
         })
 public final class InitArchiveCommand extends AdminSubcommand {
     @Override
+    protected boolean acceptsPassiveSite() {
+        return true;
+    }
+
+    @Override
     protected void runCommand(AdminClient client) throws IOException {
         ClusterDirectory directory = openLocalDirectory();
         Path root = directory

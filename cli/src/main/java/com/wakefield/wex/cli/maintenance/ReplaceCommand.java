@@ -11,7 +11,6 @@ import com.wakefield.wex.config.cluster.HostsFile;
 import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.partition.PendingAuditFiles;
-import com.wakefield.wex.replication.metadata.DataIdentity;
 import com.wakefield.wex.server.JournalState;
 import com.wakefield.wex.transport.system.FileSystemDisk;
 import java.nio.file.Path;
@@ -107,7 +106,10 @@ public final class ReplaceCommand extends TopologyCommand {
         return directory.getNodes().stream()
                 .filter(node -> node.kind() == NodeKind.REPLICA)
                 .filter(replica -> new ReplicaDirectories(
-directory, getDataRoot(directory), List.of(replica), ClusterConfig.formatPartitionName(replica.partition()))
+                                directory,
+                                getDataRoot(directory),
+                                List.of(replica),
+                                ClusterConfig.formatPartitionName(replica.partition()))
                         .hasPendingSource(directory))
                 .toList();
     }

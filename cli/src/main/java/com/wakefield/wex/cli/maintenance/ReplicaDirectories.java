@@ -1,16 +1,16 @@
 package com.wakefield.wex.cli.maintenance;
 
-import com.wakefield.wex.config.market.LostHistories;
-import com.wakefield.wex.replication.metadata.ForkTimeFile;
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.config.market.LostHistories;
 import com.wakefield.wex.config.text.TextFiles;
 import com.wakefield.wex.fix.FixGatewayNode;
 import com.wakefield.wex.launcher.DetachedNodes;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.replication.SavedEntry;
 import com.wakefield.wex.replication.metadata.DataIdentity;
+import com.wakefield.wex.replication.metadata.ForkTimeFile;
 import com.wakefield.wex.replication.recovery.JournalSummary;
 import com.wakefield.wex.replication.repair.StoredLogs;
 import com.wakefield.wex.replication.segment.LogSizes;
@@ -50,12 +50,17 @@ import org.jspecify.annotations.Nullable;
  * <p>The name of a kept directory recurs on other days. So a file in it, and one in its replacement, name the day and
  * the plan.
  */
-record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity identity, LostHistories lostHistories) {
+record ReplicaDirectories(
+        Path dataRoot, List<NodeConfig> replicas, DataIdentity identity, LostHistories lostHistories) {
     private static final String KEPT_MARKER_NAME = "replaced-by.txt";
     private static final String REPLACEMENT_MARKER_NAME = "recovery.txt";
 
     ReplicaDirectories(ClusterDirectory cluster, Path dataRoot, List<NodeConfig> replicas, String setName) {
-        this(dataRoot, replicas, new DataIdentity(cluster.readDay(), setName), LostHistories.read(cluster.path().resolve(LostHistories.FILE_NAME)));
+        this(
+                dataRoot,
+                replicas,
+                new DataIdentity(cluster.readDay(), setName),
+                LostHistories.read(cluster.path().resolve(LostHistories.FILE_NAME)));
     }
 
     /** Returns the directories of those of {@code replicas}, the set {@code setName}, that are on this host. */
@@ -202,7 +207,9 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity
         return new FileSystemDisk(cluster.path()).findSubdirectory(ClusterDirectory.START_RECORD_DIRECTORY_NAME);
     }
 
-    /** A journal of another day, partition or cluster, or of a lost beginning of this day, must never become the source. */
+    /**
+     * A journal of another day, partition or cluster, or of a lost beginning of this day, must never become the source.
+     */
     private JournalSummary readJournal(Path directory) {
         return Files.isDirectory(directory) && isOwnData(new FileSystemDisk(directory))
                 ? JournalSummary.read(new FileSystemDisk(directory), LogSizes.DEFAULTS)
@@ -211,14 +218,15 @@ record ReplicaDirectories(Path dataRoot, List<NodeConfig> replicas, DataIdentity
 
     private boolean isOwnData(Disk disk) {
         return DataDirectory.findIdentity(
-                        disk,
-                        LogSizes.DEFAULTS,
-                        identity.day().clusterId(),
-                        replicas.get(0).kind() == NodeKind.REPLICA
-                                ? ReplicaNode::findJournalOrigin
-                                : FixGatewayNode::findJournalOrigin)
-                .orElse(identity)
-                .equals(identity) && !new ForkTimeFile(disk).isOfLostDay(identity.day(), lostHistories);
+                                disk,
+                                LogSizes.DEFAULTS,
+                                identity.day().clusterId(),
+                                replicas.get(0).kind() == NodeKind.REPLICA
+                                        ? ReplicaNode::findJournalOrigin
+                                        : FixGatewayNode::findJournalOrigin)
+                        .orElse(identity)
+                        .equals(identity)
+                && !new ForkTimeFile(disk).isOfLostDay(identity.day(), lostHistories);
     }
 
     private boolean isReplaced(NodeConfig replica, RecoveryPlan plan) {

@@ -96,14 +96,18 @@ public final class PastDayReports {
                         .isEmpty())
                 .toList();
         LostHistories lostHistories = PastDays.readLostHistories(directory.path());
-        List<Disk> validDisks = disks.stream().filter(disk -> !DataDirectory.isVoid(disk, lostHistories)).toList();
+        List<Disk> validDisks = disks.stream()
+                .filter(disk -> !DataDirectory.isVoid(disk, lostHistories))
+                .toList();
         if (!disks.isEmpty() && validDisks.isEmpty()) {
             throw new IllegalStateException(directory.getDataRoot()
                     + " has only a history of that day which a restore or promotion has made void; if the day has"
                     + " ended again since, run the command on a host that was up then");
         }
-        int recoveryNumber =
-                validDisks.stream().mapToInt(DataDirectory::readRecoveryNumber).max().orElse(0);
+        int recoveryNumber = validDisks.stream()
+                .mapToInt(DataDirectory::readRecoveryNumber)
+                .max()
+                .orElse(0);
         return validDisks.stream()
                 .filter(disk -> DataDirectory.readRecoveryNumber(disk) == recoveryNumber)
                 .toList();

@@ -1,11 +1,10 @@
 package com.wakefield.wex.admin;
 
-import com.wakefield.wex.config.ConfigOrdinal;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.wakefield.wex.config.ClusterDirectory;
 import com.wakefield.wex.config.ConfigFiles;
+import com.wakefield.wex.config.ConfigOrdinal;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.cluster.ClusterFile;
@@ -24,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,7 +63,8 @@ class ConfigPollerTest {
                             (username, known) -> new ConfigOperations.LeasedFiles(
                                     new ConfigFiles(
                                             publishedRevision, version.files().textsByName()),
-                                    REPLICA_LEASE_NS, awaitsOtherSite));
+                                    REPLICA_LEASE_NS,
+                                    awaitsOtherSite));
         }
     }
 

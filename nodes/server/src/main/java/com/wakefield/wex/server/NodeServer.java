@@ -9,8 +9,6 @@ import com.wakefield.wex.config.cluster.ClusterDay;
 import com.wakefield.wex.config.cluster.NodeConfig;
 import com.wakefield.wex.config.text.InputException;
 import com.wakefield.wex.config.text.Names;
-import com.wakefield.wex.fix.FixGatewayNode;
-import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.replication.ReplicaOptions;
 import com.wakefield.wex.replication.metadata.DataIdentity;
 import com.wakefield.wex.replication.metadata.IdentityFile;
@@ -131,7 +129,8 @@ public final class NodeServer {
         recordDataRoot(directory, version.config().day());
         SiteData.prepareFiles(
                 openDataDirectory(directory),
-                () -> new FileSystemDisk(directory.path()).openSubdirectory(ClusterDirectory.START_RECORD_DIRECTORY_NAME),
+                () -> new FileSystemDisk(directory.path())
+                        .openSubdirectory(ClusterDirectory.START_RECORD_DIRECTORY_NAME),
                 version,
                 node,
                 new SystemClock().getWallClockNs());

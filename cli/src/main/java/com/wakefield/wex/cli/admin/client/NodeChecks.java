@@ -1,19 +1,19 @@
 package com.wakefield.wex.cli.admin.client;
 
-import static java.util.stream.Collectors.toCollection;
-import static java.util.stream.Collectors.toSet;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 
 import com.wakefield.wex.admin.NodeCheck;
 import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.cluster.ClusterFile;
 import com.wakefield.wex.config.cluster.NodeConfig;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Asks the running nodes whether they would survive a change of the cluster file, or a new day. */
@@ -79,7 +79,10 @@ public final class NodeChecks {
         Set<String> silentHosts = oldNodes.stream().map(NodeConfig::host).collect(toCollection(HashSet::new));
         runningNodes.forEach(node -> silentHosts.remove(node.host()));
         for (NodeConfig node : newNodes) {
-            if (node.kind().isReplicated() && !node.isOnLoopback() && !oldNames.contains(node.name()) && silentHosts.contains(node.host())) {
+            if (node.kind().isReplicated()
+                    && !node.isOnLoopback()
+                    && !oldNames.contains(node.name())
+                    && silentHosts.contains(node.host())) {
                 throw new IllegalArgumentException("nothing has changed, because " + node.name() + " would be added on "
                         + node.host() + ", where no node answers; start its nodes, or name other hosts with --hosts");
             }

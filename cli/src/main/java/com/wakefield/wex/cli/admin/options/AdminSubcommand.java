@@ -100,7 +100,9 @@ public abstract class AdminSubcommand implements Callable<Integer> {
         return false;
     }
 
-    /** Returns whether the command updates a copy of the directory that is on an earlier or a lost day, and then runs. */
+    /**
+     * Returns whether the command updates a copy of the directory that is on an earlier or a lost day, and then runs.
+     */
     protected boolean acceptsLaterDay() {
         return false;
     }

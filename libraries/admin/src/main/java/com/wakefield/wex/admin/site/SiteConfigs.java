@@ -48,7 +48,10 @@ public final class SiteConfigs {
         SiteFile site = own.site().orElse(null);
         SiteFile other = SiteFile.find(otherFiles).orElse(null);
         // A restored cluster has the secret of the lost one, whose hosts may return at the other site's addresses.
-        if (site == null || other == null || other.exchangeId() != site.exchangeId() || other.role() == SiteFile.Role.STANDBY) {
+        if (site == null
+                || other == null
+                || other.exchangeId() != site.exchangeId()
+                || other.role() == SiteFile.Role.STANDBY) {
             return Optional.empty();
         }
         ConfigOrdinal ordinal = own.files().toOrdinal();

@@ -95,7 +95,8 @@ class SiteConfigsTest {
                 edit(first, 20, draft -> new SiteFile(8, 1, Role.ACTIVE, SECOND_NODES).write(draft.path()));
 
         assertThat(SiteConfigs.deriveNextFiles(second, restored.files())).isEmpty();
-        assertThat(SiteConfigs.deriveNextFiles(restored, promoteSecond(10).files())).isEmpty();
+        assertThat(SiteConfigs.deriveNextFiles(restored, promoteSecond(10).files()))
+                .isEmpty();
     }
 
     @Test

@@ -38,7 +38,10 @@ public record LostHistories(List<LostHistory> rows) {
         Map<String, String> texts = new HashMap<>(files.textsByName());
         texts.put(
                 FILE_NAME,
-                CsvText.format(COLUMNS, rows, lost -> List.of(lost.date(), lost.dayCounter(), lost.recoveryNumber(), lost.timeMs())));
+                CsvText.format(
+                        COLUMNS,
+                        rows,
+                        lost -> List.of(lost.date(), lost.dayCounter(), lost.recoveryNumber(), lost.timeMs())));
         return new ConfigFiles(files.revision(), texts);
     }
 
@@ -90,7 +93,7 @@ public record LostHistories(List<LostHistory> rows) {
                         csv.getInt(csv.findColumn("date"), 1970_01_01, 9999_12_31),
                         csv.getInt(csv.findColumn("day_counter"), 0, Integer.MAX_VALUE),
                         csv.getInt(csv.findColumn("recovery_number"), 1, LostHistory.MAX_RECOVERY_NUMBER),
- csv.getLong(csv.findColumn("time_ms"), 1, Long.MAX_VALUE)));
+                        csv.getLong(csv.findColumn("time_ms"), 1, Long.MAX_VALUE)));
             }
         }
         return new LostHistories(rows);

@@ -29,7 +29,7 @@ public record LostHistory(int date, int dayCounter, int recoveryNumber, long tim
                 Integer.parseInt(date.format(DateTimeFormatter.BASIC_ISO_DATE)),
                 config.day().dayCounter(),
                 Math.min(MAX_RECOVERY_NUMBER, config.getFirstRecoveryNumber() + forkNumber),
- now.toEpochMilli());
+                now.toEpochMilli());
     }
 
     /**

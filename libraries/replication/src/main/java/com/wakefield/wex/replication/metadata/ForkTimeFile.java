@@ -21,7 +21,9 @@ public record ForkTimeFile(Disk disk, String name) {
         return readTimeMs() < lostHistories.findLastTimeMsBefore(day) && !ValueFile.isDamaged(disk, name);
     }
 
-    /** Returns whether the writer continued a fork that a later one has undone, as the restore of a newer backup does. */
+    /**
+     * Returns whether the writer continued a fork that a later one has undone, as the restore of a newer backup does.
+     */
     public boolean isOfUndoneFork(LostHistories lostHistories) {
         long timeMs = readTimeMs();
         return timeMs > 0

@@ -1,6 +1,5 @@
 package com.wakefield.wex.replication.storage;
 
-import com.wakefield.wex.replication.metadata.ForkTimeFile;
 import com.wakefield.wex.config.cluster.ClusterDay;
 import com.wakefield.wex.config.market.LostHistories;
 import com.wakefield.wex.protocol.Recoveries;
@@ -13,6 +12,7 @@ import com.wakefield.wex.replication.log.LogVerifier;
 import com.wakefield.wex.replication.metadata.DataIdentity;
 import com.wakefield.wex.replication.metadata.FirstRecoveryFile;
 import com.wakefield.wex.replication.metadata.ForeignDataException;
+import com.wakefield.wex.replication.metadata.ForkTimeFile;
 import com.wakefield.wex.replication.metadata.IdentityFile;
 import com.wakefield.wex.replication.metadata.ValueFile;
 import com.wakefield.wex.replication.segment.LogSizes;
@@ -188,7 +188,8 @@ public record DataDirectory(DiskTree directory, DiskTree dataRoot, String nodeNa
         ForkTimeFile forkTime = new ForkTimeFile(disk);
         return IdentityFile.read(disk)
                 .map(DataIdentity::day)
-                .filter(day -> forkTime.isOfLostDay(day, lostHistories) || forkTime.isOfUndoneFork(lostHistories)
+                .filter(day -> forkTime.isOfLostDay(day, lostHistories)
+                        || forkTime.isOfUndoneFork(lostHistories)
                         || readRecoveryNumber(disk) < lostHistories.findMinRecoveryNumber(day))
                 .isPresent();
     }

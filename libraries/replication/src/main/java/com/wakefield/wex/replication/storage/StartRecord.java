@@ -1,15 +1,15 @@
 package com.wakefield.wex.replication.storage;
 
-import com.wakefield.wex.config.market.LostHistories;
-import com.wakefield.wex.replication.metadata.ForkTimeFile;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.wakefield.wex.config.cluster.ClusterDay;
+import com.wakefield.wex.config.market.LostHistories;
 import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.replication.ReplicaOptions;
 import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.replication.metadata.DataIdentity;
 import com.wakefield.wex.replication.metadata.ForeignDataException;
+import com.wakefield.wex.replication.metadata.ForkTimeFile;
 import com.wakefield.wex.replication.metadata.ValueFile;
 import com.wakefield.wex.transport.Worker;
 import com.wakefield.wex.transport.disk.Disk;
@@ -105,7 +105,8 @@ public final class StartRecord {
         ForkTimeFile forkTimeFile = new ForkTimeFile(disk, fileName + "." + ForkTimeFile.NAME);
         ClusterDay day = Content.read(disk, fileName).day();
         if (day.clusterId() == options.day().clusterId() && forkTimeFile.isOfLostDay(day, lostHistories)) {
-            int forkedCounter = lostHistories.rows().get(lostHistories.rows().size() - 1).dayCounter();
+            int forkedCounter =
+                    lostHistories.rows().get(lostHistories.rows().size() - 1).dayCounter();
             resetRecords(
                     disk,
                     options.setName(),

@@ -114,9 +114,7 @@ public final class PrimaryLocator {
 
     void advanceObservedEntry(long entryEpoch, long position, List<Long> historyIds, List<Long> confirmedHistoryIds) {
         if (position > seenPosition
-                && (seenPosition == 0
-                        || historyIds.equals(seenHistoryIds)
-                        || historyIds.equals(confirmedHistoryIds))) {
+                && (seenPosition == 0 || historyIds.equals(seenHistoryIds) || historyIds.equals(confirmedHistoryIds))) {
             seenEpoch = entryEpoch;
             seenPosition = position;
             seenHistoryIds = historyIds;

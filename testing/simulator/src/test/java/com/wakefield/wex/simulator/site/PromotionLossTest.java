@@ -1,6 +1,5 @@
 package com.wakefield.wex.simulator.site;
 
-import com.wakefield.wex.protocol.control.ControlInputs;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import com.wakefield.wex.config.cluster.NodeCounts;
 import com.wakefield.wex.config.cluster.NodeKind;
 import com.wakefield.wex.config.market.LostHistories;
 import com.wakefield.wex.protocol.codec.LogKind;
+import com.wakefield.wex.protocol.control.ControlInputs;
 import com.wakefield.wex.replication.log.JournalIndex;
 import com.wakefield.wex.replication.segment.LogSizes;
 import com.wakefield.wex.replication.segment.SegmentDirectory;

@@ -29,7 +29,6 @@ import com.wakefield.wex.marketdata.RelayNode;
 import com.wakefield.wex.partition.ReplicaNode;
 import com.wakefield.wex.replication.StartConditions;
 import com.wakefield.wex.replication.metadata.DataDeletedException;
-import com.wakefield.wex.replication.metadata.DataIdentity;
 import com.wakefield.wex.replication.segment.LogSizes;
 import com.wakefield.wex.replication.storage.DataDirectory;
 import com.wakefield.wex.server.MaintenanceOperations;
@@ -147,7 +146,11 @@ final class SiteNode extends SupervisedProcess implements SiteMonitor.ConfigHold
         acceptor.registerOperations(registry);
         SiteMonitor monitor = new SiteMonitor(loop, registry, this, config, SimulatedSite.CREDENTIALS);
         registry.register(
-                ConfigOperations.POLL, (operator, known) -> new ConfigOperations.LeasedFiles(readFiles(known), 0, version.site().isPresent() && !monitor.getFirstPoll().isDone()));
+                ConfigOperations.POLL,
+                (operator, known) -> new ConfigOperations.LeasedFiles(
+                        readFiles(known),
+                        0,
+                        version.site().isPresent() && !monitor.getFirstPoll().isDone()));
         Replies.runWhenDone(monitor.getFirstPoll(), loop::execute, () -> child = new Child(server, monitor));
         new ConfigPoller(loop, SimulatedSite.CREDENTIALS, config.partition() + 1, new PollListener(monitor));
         process.addExitHook(() -> {
@@ -290,7 +293,12 @@ final class SiteNode extends SupervisedProcess implements SiteMonitor.ConfigHold
             LogSizes sizes = site.getLogSizes();
             DataDirectory directory =
                     new DataDirectory(getDisk(), getHost().getDisk("data-root"), config.name(), sizes);
-            SiteData.prepareFiles(directory, SiteNode.this::getRecordDisk, version, config, loop.getClock().getWallClockNs());
+            SiteData.prepareFiles(
+                    directory,
+                    SiteNode.this::getRecordDisk,
+                    version,
+                    config,
+                    loop.getClock().getWallClockNs());
             loop.setNodeIdentity(cluster.getNodeIdentity(config));
             if (role != SiteFile.Role.ACTIVE) {
                 return PassiveNodes.createNode(

@@ -1,9 +1,9 @@
 package com.wakefield.wex.system.storage;
 
-import com.wakefield.wex.config.ConfigFiles;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.wakefield.wex.config.ConfigFiles;
 import com.wakefield.wex.config.ConfigStore;
 import com.wakefield.wex.config.ConfigVersion;
 import com.wakefield.wex.config.cluster.ClusterDay;

@@ -50,6 +50,7 @@ class StandbyIT extends DisasterTestBase {
     void shouldTradeOnAtTheStandbyAfterTheFirstSiteIsKilledAndMakeThatTheStandby() throws IOException, ConfigError {
         createCluster(CLUSTER + " --publishers 1 --relays 1 --standby-dir S --standby-base-port " + reservePorts());
         startWex("admin halt --market --dir S").expectFailure("S is a standby site");
+        startWex("admin init-archive --dir S").expectFailure("has no archive_root");
         assertThat(fetchMetrics("S", NodeKind.REPLICA))
                 .containsPattern("wex_standby_lag_seconds\\{kind=\"replica\",node=\"replica-0-0\",partition=\"0\"}");
         WexProcess subscriber = startWex("book BETA --dir D --watch --interval-ms 500");
