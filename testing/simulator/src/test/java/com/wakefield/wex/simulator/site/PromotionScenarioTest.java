@@ -1,5 +1,7 @@
 package com.wakefield.wex.simulator.site;
 
+import com.wakefield.wex.protocol.Recoveries;
+import com.wakefield.wex.simulator.LedgerMember;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -110,7 +112,8 @@ class PromotionScenarioTest extends PromotionTestBase {
     private void fenceOldSiteByToken() {
         SimulatedSite oldSite = scenario.getActiveSite();
         SimulatedSite newSite = scenario.getOtherSite();
-        String movingHost = scenario.getMembers().get(0).getName();
+        LedgerMember movingMember = scenario.getMembers().get(0);
+        String movingHost = movingMember.getName();
         oldSite.setBlocked(newSite, true);
         oldSite.setBlocked(SimulatedOperator.HOST, true);
         assertThatThrownBy(() -> runPromotion(false)).hasMessageContaining("the old site may still trade");
@@ -118,9 +121,11 @@ class PromotionScenarioTest extends PromotionTestBase {
         runPromotion(true);
         scenario.resumeAtOtherSite();
         oldSite.setBlocked(movingHost, true);
+        // Another member can reach the new site first, by returning to the first gateway of its list.
         scenario.waitUntil(
-                () -> scenario.getReceipts().stream().anyMatch(receipt -> receipt.type() == ReportType.NOTICE),
-                () -> "a member at the new site");
+                () -> movingMember.getReportsByStream().values().stream()
+                        .anyMatch(reports -> !reports.isEmpty() && Recoveries.getRecoveryNumber(reports.lastKey()) > 0),
+                () -> movingHost + " at the new site");
         scenario.waitForAcceptances();
         assertThat(oldSite.getNodes()).allMatch(node -> node.runsAs(Role.ACTIVE));
         oldSite.setBlocked(movingHost, false);
