@@ -121,7 +121,7 @@ class PromotionScenarioTest extends PromotionTestBase {
         runPromotion(true);
         scenario.resumeAtOtherSite();
         oldSite.setBlocked(movingHost, true);
-        // Another member can reach the new site first, by returning to the first gateway of its list.
+        // Other members have both sites in their lists too, and one can move first.
         scenario.waitUntil(
                 () -> movingMember.getReportsByStream().values().stream()
                         .anyMatch(reports -> !reports.isEmpty() && Recoveries.getRecoveryNumber(reports.lastKey()) > 0),
