@@ -17,3 +17,4 @@ Those that proved true are bugs 1240 and up.
 | Segments move under a bare mount point | Was bugs [229](bugs/229-archive-directory-not-mounted.md) and [334](bugs/334-archive-root-unmounted-at-first-use.md) |
 | `add-node` loses a concurrent change, or a node acts on a change that is then undone | It edits the ballot's latest files, and nodes get only chosen ones: `ConfigDistributionTest.shouldRepeatAChangeThatAnotherHasOvertakenWithoutApplyingItsFirstDraft` |
 | A standby that lags behind the active site's archive cannot be promoted, or does not archive | A standby missed 81 MB of journal, whose first segment was archived, and was promoted by force as it started. Nothing was lost, the book was equal, it archived that segment, and both sites verified after a switch back. The set-up showed [bug 1245](bugs/1245-standby-cannot-initialize-its-archive.md) |
+| A replica's memory grows with each day, as once from 531 to 790 MB in 13 | Anonymous resident memory went from 332 to 340 MB in 40 empty days, and from 372 to 386 MB in 11 days with 3 s of load each. Both had levelled off, as had threads, descriptors and mappings. Warm-up was off |

@@ -15,4 +15,4 @@ Status: fixed, as bugs 616 and 618.
 
 **Fix.** No further change.
 
-**Test.** Those of the two bugs.
+**Test.** Those of the two bugs, which are scripted and have planted bugs. The seeds have moved off their triggers: they pass with the fixes reverted.

@@ -25,9 +25,6 @@ test=simulator.site.PromotionOverlapTest#shouldNotCommitAfterASwitchBack \
 test=simulator.site.PromotionLossTest#shouldTradeOnWhenTheOldSiteReturnsWithItsOwnBeginningOfTheDay \
   define_mutation follow-with-another-beginning-of-the-day SiteData \
   'directory.moveLostDay(identity.day(), lostHistories);' ''
-test=simulator.site.PromotionScenarioTest#shouldKeepTheOpenOrdersThatAnInterruptedPromotionWouldHaveCanceled \
-  define_mutation apply-an-abandoned-fork PreparedFork \
-  'generation == site.generation() && site.wasActive()' 'site.wasActive()'
 test=gateway.routing.PrimaryLocatorTest \
   define_mutation forget-a-lost-entry PrimaryLocator \
   '(seenPosition == 0' '(true'

@@ -281,7 +281,12 @@ class PromotionCampaignTest extends PromotionTestBase {
         scenario.resumeMarket();
         if (scenario.getOtherSite().getVersion().getSiteRole() == Role.FENCED) {
             // The promotion that fenced the standby was abandoned.
-            attemptPromotion(scenario.getActiveSite(), false, false);
+            SimulatedSite standby = scenario.getOtherSite();
+            boolean mustFinish = standby.getNodes().stream().anyMatch(SiteNode::hasAcceptedActivation);
+            if (!attemptPromotion(scenario.getActiveSite(), false, false) && mustFinish) {
+                assertThat(attemptPromotion(standby, false, false)).isTrue();
+                scenario.resumeAtOtherSite();
+            }
         }
     }
 

@@ -1,7 +1,5 @@
 package com.wakefield.wex.simulator.site;
 
-import com.wakefield.wex.protocol.Recoveries;
-import com.wakefield.wex.simulator.LedgerMember;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,10 +8,12 @@ import com.wakefield.wex.admin.OperationException;
 import com.wakefield.wex.cli.site.Promotion;
 import com.wakefield.wex.config.SiteFile.Role;
 import com.wakefield.wex.config.cluster.NodeKind;
+import com.wakefield.wex.protocol.Recoveries;
 import com.wakefield.wex.protocol.codec.Reason;
 import com.wakefield.wex.protocol.codec.ReportType;
 import com.wakefield.wex.replication.storage.DataDirectory;
 import com.wakefield.wex.replication.storage.SnapshotStore;
+import com.wakefield.wex.simulator.LedgerMember;
 import com.wakefield.wex.simulator.cluster.Choices;
 import com.wakefield.wex.simulator.cluster.RunLog;
 import com.wakefield.wex.simulator.site.DisasterScenario.Receipt;
