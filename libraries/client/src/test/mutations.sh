@@ -46,7 +46,7 @@ define_mutation never-resubscribe FeedClient \
   '.filter(each -> !each.hasImage).forEach(FeedClient.this::requestImage);'
 test=marketdata.StaleMarkTest#shouldNotReturnToALaggingParent \
   define_mutation return-to-a-lagging-parent FeedConnector \
-  'serverLagNs + roundTripNs < MoveSchedule.RECOVERY_LAG_NS' 'true'
+  '!(serverReady && hasLocalOutage) && serverLagNs + roundTripNs < MoveSchedule.RECOVERY_LAG_NS' 'true'
 
 # Deadlines
 test=gateway.forwarding.DeadlineTest#shouldCountADelayBeforeTheGatewayFromTheLibrarysSendTime \
