@@ -20,6 +20,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [auction-bounds](auction-bounds.md) | Bounding an auction's duration, its queue and the cost of an imbalance |
 | [auction-screening](auction-screening.md) | Rule 201 and notional limits for orders that wait for an auction |
 | [matcher-memory](matcher-memory.md) | Memory that follows the open orders, for replaced IDs and sessions' lists |
+| [capacities](capacities.md) | Each stated capacity, run at its limit and just past it |
 | [drop-copy-merge](drop-copy-merge.md) | Merging any number of sessions' reports in order and in bounded memory |
 | [hidden-shares](hidden-shares.md) | Reserve and hidden orders and minimum quantities, at no cost to a plain book |
 | [price-bands](price-bands.md) | Limit up-limit down with bounded memory and work |
@@ -109,6 +110,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [fan-out-at-full-size](fan-out-at-full-size.md) | Where a book's time goes through three tiers, and the pauses that made its tail |
 | [feed-margin](feed-margin.md) | Shorter books, and the work that a fault adds to a busy relay |
 | [feed-catch-up](feed-catch-up.md) | One rule for leaving a lagging upstream, and ending the pacing after a slow period |
+| [catch-up-limits](catch-up-limits.md) | Which exceptions to the one-second catch-up have no fix |
 | [feed-datagrams](feed-datagrams.md) | Conflated books over UDP, their repair after a loss, and the capacity of an edge relay |
 
 ## Operations
