@@ -17,7 +17,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [11](011-fix-mass-cancel-side.md) | fixed | A FIX mass cancel with a Side is refused |
 | [12](012-mass-cancel-after-many-logins.md) | fixed | A mass cancel that is retried after more than 63 logins leaves orders open |
 | [13](013-fix-reset-and-lost-clordids.md) | fixed, with limits for ClOrdIDs that no running node has | A FIX reset discards answers, and a halted shard forgets ClOrdIDs |
-| [14](014-refused-id-on-new-connection.md) | open | An ID that a gateway refused is accepted on a new connection |
+| [14](014-refused-id-on-new-connection.md) | fixed | An ID that a gateway refused is accepted on a new connection |
 | [15](015-false-figures-of-the-tools.md) | fixed | `wex check` and `summary.json` report delays that did not occur |
 | [16](016-fix-cancel-on-disconnect-late.md) | a limit | Cancel on disconnect is late while a FIX shard is down |
 | [17](017-failover-after-repeated-silences.md) | fixed | After repeated silences of a relay, subscribers are current only after 2.7 s |
@@ -65,7 +65,7 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [59](059-order-command-false-refusal.md) | fixed | wex order reports a refusal of a request that took effect |
 | [60](060-partial-cancel-undoes-replace.md) | fixed | A resent partial cancel undoes a later replace |
 | [61](061-partial-cancel-refused.md) | fixed | A partial cancel that was never sent gets DUPLICATE |
-| [62](062-busy-after-fill.md) | open | A gateway's BUSY for an order that a later login has filled |
+| [62](062-busy-after-fill.md) | fixed | A gateway's BUSY for an order that a later login has filled |
 | [63](063-removed-account-drop-copy.md) | fixed | A removed account's fills vanish from the drop copy |
 | [64](064-stale-gateway-ends-session.md) | fixed | A gateway that missed a new day or password ends sessions |
 | [65](065-slow-listener-disconnects.md) | fixed | A slow listener makes the library drop healthy gateways |
@@ -520,4 +520,78 @@ Numbers up to 125 were known in commit fbfc45e. Those from 200 were found later,
 | [1065](1065-unfenced-site-trades-on.md) | a [stated limit](../../docs/standby.md#the-old-site) | An old site that is not fenced goes on acknowledging |
 | [1066](1066-delayed-login-ends-successor.md) | fixed | A closed login that is delayed on its link ends a successor |
 | [1080](1080-fix-shard-stays-behind-after-a-pause.md) | fixed | After a pause in an overload, a FIX shard's cancels fall behind without bound |
+| [1100](1100-silence-confirmed-by-21-timers.md) | fixed | Clients that share an event loop notice a frozen relay late |
+| [1101](1101-slow-reader-after-a-frozen-relay.md) | fixed | A slow reader is late when its relay freezes as the load eases |
+| [1102](1102-no-move-below-a-second-of-lag.md) | fixed | Subscribers stay on a relay that is just under a second late |
+| [1103](1103-thread-for-each-name-lookup.md) | fixed | Each connection to a host name starts a thread |
+| [1104](1104-clean-verdict-for-unread-data.md) | fixed | `wex check` says "clean" of data that it has not read |
+| [1105](1105-shutdown-excuses-late-books.md) | fixed | `wex check` excuses late books by an election after the run |
+| [1106](1106-generator-hides-its-late-reads.md) | fixed | The load generator blames the feed for its own late reads |
+| [1107](1107-late-until-the-move.md) | open | Some of 250,000 subscribers still catch up late |
+| [1120](1120-frozen-publisher-stops-itch.md) | fixed | A frozen publisher stops MoldUDP64 and `ItchClient` for seconds |
+| [1121](1121-obsolete-names-hold-mold-replays.md) | fixed | Requests with obsolete session names hold all MoldUDP64 replays |
+| [1122](1122-mold-misses-the-end-in-a-failover.md) | fixed | A MoldUDP64 channel drops the day's end while it changes its publisher |
+| [1123](1123-itch-client-never-fails.md) | fixed | `ItchClient` never fails while one publisher is down |
+| [1124](1124-age-omits-backup-and-sibling.md) | fixed | A book's age omits the delay of a backup and of a sibling |
+| [1125](1125-relay-stays-on-its-sibling.md) | fixed | A relay stays on its sibling while only its first publisher is unreachable |
+| [1126](1126-ended-session-is-refused-or-called-replaced.md) | fixed | A publisher refuses an ended ITCH session that it could serve, or calls it replaced |
+| [1127](1127-session-rebuild-is-a-third-matcher.md) | fixed | A reader's login can give a publisher a third matcher |
+| [1128](1128-sweeping-sessions-block-deep-orders.md) | fixed | A few sweeping sessions make every member's deep orders busy |
+| [1129](1129-itch-client-keeps-a-lost-day.md) | fixed | `ItchClient` keeps the trades of a day that a restore has lost |
+| [1130](1130-tcp-loss-causes-silences.md) | fixed | Moderate packet loss makes TCP subscribers reconnect |
+| [1131](1131-relays-lack-different-partitions.md) | open | Books stay stale while each relay lacks another partition |
+| [1132](1132-frozen-next-relay.md) | open | A frozen next relay delays a failover by 1.2 s |
+| [1133](1133-subscriber-stays-without-its-partition.md) | fixed | A subscriber stays at a relay that lacks its only partition |
+| [1134](1134-damaged-ended-session-is-never-rebuilt.md) | fixed | A damaged ITCH session of the previous day is never rebuilt |
+| [1140](1140-renegotiation-behind-first-message.md) | fixed | A TLS renegotiation right behind a FIX Logon is not refused |
+| [1141](1141-new-member-gets-a-lost-fix-session.md) | fixed | A new member gets a FIX session whose account was lost |
+| [1142](1142-fix-restart-grows-with-the-day.md) | open | A FIX gateway's restart grows with the day |
+| [1143](1143-failover-rejects-resends-of-the-day.md) | fixed | After a failover to a host whose clock is behind, FIX rejects resends of the day |
+| [1160](1160-cancels-wait-for-a-silent-login.md) | fixed | Cancels wait for seconds at a gateway that is silent during a login or a drain |
+| [1161](1161-simultaneous-logins-reject-each-other.md) | fixed | Two simultaneous logins with `REJECT_IF_IN_USE` reject each other |
+| [1162](1162-drop-copy-listing-never-ends.md) | fixed | A drop copy's `requestOpenOrders` never calls back |
+| [1163](1163-tracker-reset-drops-a-listing.md) | fixed | A tracker's reset drops `requestOpenOrders` |
+| [1164](1164-slow-primary-chooses-a-stalled-backup.md) | fixed | A slow primary never hands over if its healthiest backup's disk is stalled |
+| [1165](1165-frozen-partition-delays-logins.md) | fixed | A frozen partition delays a login without a trading day by seconds |
+| [1166](1166-return-queries-exhaust-descriptors.md) | fixed | The queries for a return use up a FIX primary's descriptors |
+| [1167](1167-sessions-return-to-a-stalling-gateway.md) | fixed | Sessions return to a stalling gateway without end |
+| [1168](1168-work-that-ends-a-hold-not-counted.md) | fixed | A long step at the end of a primary's hold is not counted |
+| [1169](1169-wait-behind-a-full-socket-not-counted.md) | open on links that compress, which have a round trip of 400 µs or more | A batch's wait behind a full socket is not counted |
+| [1170](1170-short-deadlines-throttle-a-session.md) | fixed | An idle gateway throttles a session with short deadlines |
+| [1171](1171-void-rehearsal-day-is-read.md) | fixed | Inquiries read a void day whose date was far ahead of the clock |
+| [1172](1172-drained-buffers-escape-the-memory-limit.md) | fixed | A gateway keeps the buffers of past backlogs outside its memory limit |
+| [1173](1173-version-2-program-resumes-from-a-lost-report.md) | open | A second program of protocol version 1 or 2 can resume from a lost report |
+| [1174](1174-network-delay-throttles-a-session.md) | fixed | A delay of the network makes an idle gateway throttle a session |
+| [1175](1175-many-quiet-sessions-saturate-a-gateway.md) | open | Thousands of quiet sessions saturate a gateway |
+| [1180](1180-output-of-another-history-is-served.md) | fixed | The output of another history passes as intact |
+| [1181](1181-download-needs-a-third-matcher.md) | fixed | A snapshot's download can need a third matcher |
+| [1182](1182-duplicate-id-completes-one-order.md) | fixed | `find-order` completes only the first order that an ID names |
+| [1183](1183-refused-replace-shows-the-order.md) | fixed | `find-order` shows a refused FIX replace with the order's quantity and price |
+| [1184](1184-orders-times-out-or-omits-silently.md) | fixed | `orders` times out while it makes progress, and succeeds without ClOrdIDs |
+| [1185](1185-repeated-date-keeps-void-closes.md) | fixed | A date that begins twice publishes the first attempt's official closes |
+| [1186](1186-pages-without-login-name-members.md) | fixed | Pages without a login name members |
+| [1187](1187-replaying-backup-blocks-the-election.md) | fixed | A backup that still replays its journal can keep a partition without a primary |
+| [1188](1188-removed-member-on-a-past-day.md) | fixed | `find-order --day` fails for a removed FIX member whose trade was broken |
+| [1189](1189-mold-channel-stops-unnoticed.md) | fixed | A MoldUDP64 channel stops without an alert |
+| [1190](1190-undo-of-a-delisting-loses-the-pin.md) | fixed | The printed undo of `delist-symbol` loses the pin |
+| [1191](1191-long-admin-requests.md) | fixed | An admin request cannot hold a large configuration |
 | [1200](1200-next-day-abandons-slow-reader.md) | fixed | `next-day` discards the reports of a reader whose window opens rarely |
+| [1201](1201-repeated-break-names-unknown-fill.md) | fixed, with a limit after the loss of a shard's journals | A repeated break names an ExecID that a drop copy lacks |
+| [1202](1202-repeated-news-has-no-upper-bound.md) | fixed | A recovered FIX shard repeats a News that voids later fills too |
+| [1203](1203-standby-drops-edited-mold-table.md) | fixed, in the manual | The upgrade step for a standby's MoldUDP64 tables does not last |
+| [1204](1204-lost-hosts-undo-restore.md) | fixed | The lost cluster's configuration replaces that of a restored earlier day |
+| [1205](1205-lost-day-follower-halts-partition.md) | fixed | A node that returns with the lost day's data halts a restored partition |
+| [1206](1206-rehearsal-replaces-original.md) | fixed, before any release | A rehearsal's configuration replaces the original's, and every node stops |
+| [1207](1207-fix-link-returns-across-a-cut.md) | fixed, before any release | A FIX session keeps leaving a healthy gateway for one that it cannot reach |
+| [1220](1220-check-mistakes-void-reports.md) | fixed | `wex check` cannot tell a promotion's loss from a wrong report or book |
+| [1221](1221-check-allows-earlier-histories-too-much.md) | fixed | `wex check` allows the orders of an earlier release 35 ms |
+| [1222](1222-simulator-does-not-bound-cancels.md) | fixed | No simulated run could fail `CANCEL_WAIT` |
+| [1223](1223-check-blames-the-feed-for-a-pause.md) | open | `wex check` blames the feed for a partition's pause |
+| [1224](1224-check-calls-untimed-orders-clean.md) | fixed | `wex check` calls the timing clean although it has not timed all orders |
+| [1240](1240-lost-day-host-halts-or-exits.md) | fixed | A host that returns with a lost day halts the set, or cannot start |
+| [1241](1241-void-days-that-numbers-miss.md) | fixed | A past day's void copy passes as valid if its number does not show it |
+| [1242](1242-returning-gateway-ends-a-session.md) | fixed | A returning old site ends a session that is on its successor's day |
+| [1243](1243-lost-site-fences-restored-cluster.md) | fixed | A site of the lost cluster fences the restored one |
+| [1244](1244-new-replica-on-a-host-that-is-down.md) | fixed | `next-day --partitions` adds a replica on a host that is down |
+| [1245](1245-standby-cannot-initialize-its-archive.md) | fixed | A standby cannot initialize its archive |
+| [1246](1246-campaign-expects-a-standby-to-resume.md) | fixed, in the scenario | The promotion campaign expects a standby to resume during its own commit |

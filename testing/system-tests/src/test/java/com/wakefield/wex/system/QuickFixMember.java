@@ -47,7 +47,6 @@ import quickfix.fix44.OrderCancelRequest;
 public final class QuickFixMember extends ApplicationAdapter implements AutoCloseable {
     public static final String BUSY_CODE = Short.toString(FixReason.BUSY.getCode());
 
-    private static final int MAX_ATTEMPT_COUNT = 50;
     private static final Path SAMPLE_DIRECTORY = Path.of("../../docs/fix");
 
     private final List<Message> reports = new CopyOnWriteArrayList<>();
@@ -149,7 +148,8 @@ public final class QuickFixMember extends ApplicationAdapter implements AutoClos
      * {@code clOrdIdPrefix}, and the busy replies are discarded. Returns the last ClOrdID.
      */
     public String sendOrderUntilNotBusy(String clOrdIdPrefix, char side, int quantity) {
-        for (int attempt = 1; attempt <= MAX_ATTEMPT_COUNT; attempt++) {
+        long deadlineNs = System.nanoTime() + SystemTestBase.STALL_TIMEOUT.toNanos();
+        for (int attempt = 1; System.nanoTime() - deadlineNs < 0; attempt++) {
             String clOrdId = clOrdIdPrefix + "/" + attempt;
             Predicate<Message> isAnswer = report -> hasValue(report, ClOrdID.FIELD, clOrdId);
             sendOrder(clOrdId, side, quantity);
@@ -159,7 +159,7 @@ public final class QuickFixMember extends ApplicationAdapter implements AutoClos
                 return clOrdId;
             }
         }
-        throw new AssertionError(clOrdIdPrefix + " got busy " + MAX_ATTEMPT_COUNT + " times");
+        throw new AssertionError(clOrdIdPrefix + " got busy for " + SystemTestBase.STALL_TIMEOUT);
     }
 
     /** Returns field {@code tag} of each execution report of {@code execType}, in the order of delivery. */

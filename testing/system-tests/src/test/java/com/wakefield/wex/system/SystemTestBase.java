@@ -43,7 +43,7 @@ public abstract class SystemTestBase {
             "--partitions 1 --gateways 1 --fix-shards 0 --publishers 1 --relays 1 --sessions 4 --set reserved_orders=1000";
     public static final String MINIMAL_CLUSTER = "--partitions 1 --gateways 1 --fix-shards 0 --publishers 0 --relays 0";
 
-    private static final Duration STALL_TIMEOUT = Duration.ofMinutes(2);
+    static final Duration STALL_TIMEOUT = Duration.ofMinutes(2);
 
     /** The errors of limits that no option raises. These commands have then had no effect. */
     private static final Map<String, String> STALL_ERRORS_BY_COMMAND = Map.of(

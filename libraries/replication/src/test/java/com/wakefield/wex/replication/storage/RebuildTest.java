@@ -58,7 +58,7 @@ class RebuildTest {
     }
 
     @Test
-    void shouldBecomeThePrimaryAfterApplyingWhenOnlyItHasTheLastEntries() {
+    void shouldPassOnTheLastEntriesBeforeApplyingWhenOnlyItHasThem() {
         currentBackup.getProcess().pause();
         currentBackup.getProcess().resetConnections(1);
         replicaSet.saveInputs(10);
@@ -66,8 +66,9 @@ class RebuildTest {
         primary.crash();
         currentBackup.getProcess().resume();
 
-        assertThat(replicaSet.waitForPrimary()).isSameAs(laggingBackup);
-        assertThat(laggingBackup.getStateMachine().getInputCount()).isEqualTo(INPUT_COUNT + 10);
+        assertThat(replicaSet.waitForPrimary()).isSameAs(currentBackup);
+        assertThat(currentBackup.getStateMachine().getInputCount()).isEqualTo(INPUT_COUNT + 10);
+        assertThat(laggingBackup.isServing()).isFalse();
     }
 
     @Test
