@@ -664,6 +664,10 @@ A model that had written none of them read these changes, and those of the next 
 | `ReferenceDataTest` has another expected failure of bug 848 | The earlier one passes with its bound. Run with and without escape analysis: 3.7 and 75 MB against 16.8 |
 | `wex check` names unread shards, feeds and journals, and an election after the run excuses no book | Stricter. `HistoryCommandsTest` and `FeedPromisesTest` have the broken cases |
 | `GatewayQueryTest` no longer expects FIX sessions to return to a restarted gateway | That return was undone. The new case requires that they keep their logins |
+| `RebuildTest`: the current backup wins, with the replaying one's last entries | It follows bug 1187, and requires the same entries |
+| `PromotionScenarioTest` waits for the moving member, after seed 21 failed | As strict: that member needs the token, and the seeds and assertions are the same |
+| `PromotionCampaignTest` finishes the standby's accepted commit | Stricter: that attempt's result was ignored |
+| `SiteDataTest` is rewritten, and `LostHistoryTest` loses a case with its method | Judged only from the cases' names and assertions. The case that keeps data without a recovery number went with its rule, and no successor was identified |
 | `NodePlannerTest` expects more relays | It states the plan, which changed |
 | `FixStateTest`, `VoidFillTest`, `ConfigPollerTest`, `OrderTrackerTest`, `ResumeAfterRestoreTest`, `StaleEntryTest`, `MigrationIT` | A longer text, or helpers; the same assertions |
 
