@@ -139,6 +139,7 @@ as it was when they were written; [the manual](../docs/architecture.md) describe
 | [promise-check](promise-check.md) | Checks of the guarantees with independent clients |
 | [known-failure-scenarios](known-failure-scenarios.md) | Faults that similar systems have had, and the test for each |
 | [check-reviews](check-reviews.md) | Whether changed tests and checks stayed as strict |
+| Suspicions about [sites](leads-disaster.md), [storage](leads-storage.md), [members](leads-members.md), [FIX](leads-fix.md) and [feeds](leads-feeds.md) | Which were refuted, and by what |
 | [fault-campaign](fault-campaign.md) | Many seeds and random faults on many machines |
 | [separate-machines](separate-machines.md) | Silent machines and power loss |
 | [large-clusters](large-clusters.md) | What broke with many partitions, gateways and relay tiers |

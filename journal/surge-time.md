@@ -104,3 +104,14 @@ A peak of 120 s is in [deferred-writes](deferred-writes.md#measurements).
 - **A replica drains at [2.4 times](burst-drain.md#what-stands-in-the-way) the surge's rate,** so a pause of over 10 ms still makes some orders wait for over 5 ms.
 - **Steal moves the median by a factor of two or more,** and 26 busy cores draw more of it than the floor's 23.
 - **A true overload still misses its aims.** At about three times the capacity, cancels' p99 was 0.4 to 3 s, with a generator that lagged itself, and one session's flood made 0.6 to 0.8% of the others busy. [Bug 415](bugs/415-late-acknowledgements-in-an-overload.md) is open.
+
+## After the later bug fixes
+
+Fixes between commits 2169e611 and 1ad3b3a4 changed the gateway's writes, the pause detection and the output log's checks. The checked surge of 30 s ran alternately, each commit with its own generator, and every run was clean.
+
+| Commit | Cores stolen, mean with the check | p50, ms | p99, ms | Busy, % |
+|---|---|---|---|---|
+| 2169e611 | 0.71, 0.09, 0.81 | 4.0, 2.4, 5.5 | 12, 8.0, 22 | 0.082, 0.028, 0.55 |
+| 1ad3b3a4 | 0.13, 0.21, 0.03 | 2.4, 2.4, 2.0 | 6.8, 6.5, 4.8 | 0.002, 0.020, 0.008 |
+
+They show no cost. They show no gain either, because the earlier commit met more steal in two of its runs.
