@@ -694,5 +694,5 @@ The reviewer made these changes, and those of bugs 1220 to 1224, so they have ha
 | Two planted bugs were caught only by chance | New tests reach them by construction: one pauses the gateway until the cache has overflowed, and one delays the primary's last order |
 | `JournalPromisesTest` expects `RECOVERY_LOSS` for a void report | [Bug 1220](bugs/1220-check-mistakes-void-reports.md); the check still fails |
 
-Two later changes have no review either. `RebuildTest` asserted the wait that [bug 1187](bugs/1187-replaying-backup-blocks-the-election.md) removes, and now expects the current replica as the primary, with the same entries.
+Three later changes have no review either. `AlertsIT`'s relay has a MoldUDP64 channel, because it requires a real series for the new alert. `RebuildTest` asserted the wait that [bug 1187](bugs/1187-replaying-backup-blocks-the-election.md) removes, and now expects the current replica as the primary, with the same entries.
 A FIX test order is repeated for two minutes instead of 50 times, as in bug 991: `StandbyIT` had failed once with eight runnable threads per CPU, and that run was not traced.

@@ -60,6 +60,7 @@ class AlertsIT extends SystemTestBase {
     @Test
     void shouldBeSilentWhileTheClusterIsHealthyAndCriticalDuringEachOutage() throws IOException {
         planCluster("--partitions 1 --gateways 1 --fix-shards 2 --publishers 1 --relays 1");
+        addMoldChannel();
         Files.writeString(
                 workingDirectory.resolve("D/cluster.toml"),
                 TestCertificate.generate(workingDirectory).formatTable("fix"),
@@ -81,6 +82,17 @@ class AlertsIT extends SystemTestBase {
         }
     }
 
+    private void addMoldChannel() throws IOException {
+        Path file = workingDirectory.resolve("D/cluster.toml");
+        String text = Files.readString(file);
+        int nextNodeIndex = text.indexOf("[[node]]", text.indexOf("kind = \"relay\""));
+        int port = reservePorts();
+        String table = "\n[[node.mold]]\npartition = 0\nusername = \"itch-1\"\nrequest_port = " + port
+                + "\ndestinations = [\"127.0.0.1:" + (port + 1) + "\"]\n\n";
+        Files.writeString(
+                file, new StringBuilder(text).insert(nextNodeIndex < 0 ? text.length() : nextNodeIndex, table));
+    }
+
     private void expectSilence() {
         waitForCount("up == 1", loadClusterConfig().nodes().size());
         waitForCount("up", loadClusterConfig().nodes().size());
@@ -98,7 +110,8 @@ class AlertsIT extends SystemTestBase {
                 .matcher(Files.readString(RULE_TESTS))
                 .results()
                 .map(match -> match.group(1)
-                        .replaceAll("\\b(node|partition|tier|group|backup|service)=\"[^\"]*\"", "$1!=\"\""))
+                        .replaceAll(
+                                "\\b(node|partition|tier|group|backup|service|request_port)=\"[^\"]*\"", "$1!=\"\""))
                 .distinct()
                 .toList();
 
